@@ -8,8 +8,8 @@ import (
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
-// auditPatience is how long a gateway that still shows signs of life may take over an audit.
-const auditPatience = 24 * time.Hour
+// auditTimeout is how long a gateway that still shows signs of life may take over an audit.
+const auditTimeout = 24 * time.Hour
 
 // Audit is a recount of a namespace, and its comparison with the disks.
 type Audit struct {
@@ -45,7 +45,7 @@ func (c *Client) Audit(ctx context.Context, namespace string) (Audit, error) {
 	var out varvepb.AuditResponse
 	err = c.anywhere().read(ctx, func(gateway route) *failure {
 		w := c.watch(ctx, gateway)
-		w.relax(3, 1+auditPatience/c.config.AnswerTimeout)
+		w.relax(3, 1+auditTimeout/c.config.AnswerTimeout)
 		return c.exchange(w, "/v1/Audit", body, &out)
 	})
 	if err != nil {

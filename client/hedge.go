@@ -12,10 +12,10 @@ const (
 	// A hedge that does not help is earned back by this many attempts, so a slow cluster gets a twentieth more work at most.
 	hedgePrice = 20
 	maxHedges  = 2
-	// processingPatience is for a gateway that has said that it is waiting for others. It may yet be cut off from them.
-	processingPatience = 250 * time.Millisecond
-	// busyPatience is for a gateway that has said, within as long, that it has a queue. Its admission holds nothing for longer.
-	busyPatience = 1500 * time.Millisecond
+	// processingTimeout is for a gateway that has said that it is waiting for others. It may yet be cut off from them.
+	processingTimeout = 250 * time.Millisecond
+	// busyTimeout is for a gateway that has said, within as long, that it has a queue. Its admission holds nothing for longer.
+	busyTimeout = 1500 * time.Millisecond
 )
 
 // pace is how long a client's brief attempts take, and whether it may hedge another.
@@ -29,8 +29,8 @@ type pace struct {
 func (p *pace) delay(least time.Duration) time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if !p.busyAt.IsZero() && time.Since(p.busyAt) < busyPatience {
-		return max(least, busyPatience, 5*p.typical/2)
+	if !p.busyAt.IsZero() && time.Since(p.busyAt) < busyTimeout {
+		return max(least, busyTimeout, 5*p.typical/2)
 	}
 	if p.typical == 0 {
 		return firstHedgeFactor * least
@@ -89,7 +89,7 @@ func hedged[T any](ctx context.Context, c *Client, to route, attempt func(*watch
 	if first.interval() <= delay {
 		first.arm()
 	}
-	first.asksProcessing = delay < processingPatience && c.gateways.listed > 1
+	first.asksProcessing = delay < processingTimeout && c.gateways.listed > 1
 	state.hedgeAfter(delay, attempt)
 	value, f := attempt(first)
 	if state.timer.Stop() && first.unshared() {
@@ -130,12 +130,12 @@ func (c *Client) awaitHedge(first *watchdog, delay time.Duration) bool {
 		}
 	}
 	if first.processing.Load() && c.pace.busySince(time.Now().Add(-delay)) {
-		return sleep(first.context(), busyPatience-delay) && c.pace.spend()
+		return sleep(first.context(), busyTimeout-delay) && c.pace.spend()
 	}
 	if !first.processing.Load() && c.pace.spend() {
 		return true
 	}
-	return first.asksProcessing && sleep(first.context(), processingPatience-delay) && (!first.processing.Load() || c.pace.spend())
+	return first.asksProcessing && sleep(first.context(), processingTimeout-delay) && (!first.processing.Load() || c.pace.spend())
 }
 
 // final reports whether an answer holds whatever becomes of another attempt. For a write, only the log's record does (rule 9).

@@ -11,7 +11,7 @@ import (
 const (
 	// A hedge is hedged in its turn, since its gateway may lie behind the same cut as the first. If either has said that it is waiting,
 	// that is only once a lost leader would have been replaced, since all the namespace's jobs would else connect anew.
-	electionPatience = 1500 * time.Millisecond
+	electionTimeout  = 1500 * time.Millisecond
 	hedgesPerAttempt = 3
 )
 
@@ -46,7 +46,7 @@ func (h *hedges[T]) run(ctx context.Context, c *Client, first *watchdog, attempt
 	began, forSilence := time.Now(), firstHedgeFactor*c.config.HedgeAfter
 	next := time.AfterFunc(forSilence, func() {
 		silent := first.asksProcessing && !first.processing.Load() && !one.processing.Load()
-		if silent || sleep(one.context(), electionPatience-forSilence) {
+		if silent || sleep(one.context(), electionTimeout-forSilence) {
 			h.run(ctx, c, first, attempt)
 		}
 	})
@@ -68,7 +68,7 @@ func (h *hedges[T]) begin(ctx context.Context, c *Client, first *watchdog) *hedg
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	r := first.of
-	if h.over || h.answered != nil || len(h.all) == hedgesPerAttempt || len(h.all) > 0 && c.pace.busySince(r.started.Add(-busyPatience)) {
+	if h.over || h.answered != nil || len(h.all) == hedgesPerAttempt || len(h.all) > 0 && c.pace.busySince(r.started.Add(-busyTimeout)) {
 		return nil
 	}
 	tried := append(slices.Clip(r.tried), r.gateway)

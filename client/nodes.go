@@ -11,8 +11,8 @@ import (
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
-// censusPatience is how long a gateway that still shows signs of life may take to hear from every namespace.
-const censusPatience = 3 * time.Minute
+// censusTimeout is how long a gateway that still shows signs of life may take to hear from every namespace.
+const censusTimeout = 3 * time.Minute
 
 // Node is a member of the cluster.
 type Node struct {
@@ -161,7 +161,7 @@ func (c *Client) patiently(ctx context.Context, method string, in request, out r
 			return localFailure(err)
 		}
 		w := c.watch(ctx, gateway)
-		w.relax(3, 1+censusPatience/c.config.AnswerTimeout)
+		w.relax(3, 1+censusTimeout/c.config.AnswerTimeout)
 		return c.exchange(w, "/v1/"+method, body, out)
 	}
 }

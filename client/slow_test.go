@@ -63,7 +63,7 @@ func TestAGatewayThatHasAQueueIsNotHedgedUntilItsAnswerIsLongOverdue(t *testing.
 		s.change(func() { s.delays["g1:1"], s.delays["g5:1"] = time.Hour, 0 })
 		c.pace.typical = 10 * time.Millisecond
 		clear(c.gateways.lags) // A trial of the other gateway begins at random, and would go round the pause.
-		if _, slowest := s.publish(t, c, 2); slowest != busyPatience+10*time.Millisecond {
+		if _, slowest := s.publish(t, c, 2); slowest != busyTimeout+10*time.Millisecond {
 			t.Fatalf("a gateway that paused cost %v", slowest)
 		}
 	})

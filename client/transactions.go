@@ -191,7 +191,7 @@ func (t *Transaction) commit(ctx context.Context, options PublishOptions, branch
 
 // Abort ends the transaction, and is safe to repeat. One that has committed is a Conflict.
 func (t *Transaction) Abort(ctx context.Context) error {
-	if err := t.check(); err != nil && !names.IsSpill(t.Ref) {
+	if err := t.check(); err != nil && !names.IsImplicit(t.Ref) {
 		return err
 	}
 	in := &varvepb.TransactionRequest{Namespace: t.Namespace, Transaction: t.Ref}

@@ -91,6 +91,7 @@ This index has the main decisions that stand. The other entries are refinements,
 | Cheap guards catch whole kinds of bug, and each open bug has a test. | [321](321-three-guards.md) |
 | `make test` runs in stages that overlap. | [353](353-a-short-make-test.md) |
 | The manual is short, and its fine print is here. | [357](357-a-manual-for-newcomers.md), [358](358-the-manuals-fine-print.md) |
+| The code uses plain words. This entry translates those of older ones. | [360](360-plain-words.md) |
 
 ## Bugs
 

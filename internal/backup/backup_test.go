@@ -43,7 +43,7 @@ func TestAFollowerHearsHowFarTheBackupIsAndAsksIfItHasMissedThat(t *testing.T) {
 	index := r.commit(1)
 	r.await("the follower hears", func() bool { return r.follower.Covers(tiles, index) })
 	r.awaitQuiet()
-	if r.follower.Covers(tiles, index+1) || !r.backedUpWithin(patience, r.startSource(3), index) {
+	if r.follower.Covers(tiles, index+1) || !r.backedUpWithin(timeout, r.startSource(3), index) {
 		t.Error("a follower knows too much, or too little")
 	}
 	if r.follower.marks.raise(tiles, Mark{era.Start(1), era.Start(1)}); r.follower.Covers(tiles, index+1) {
@@ -91,7 +91,7 @@ func TestAKeeperThatTheLogHasOutrunGetsABase(t *testing.T) {
 	r.awaitHeld(r.commit(1), r.ranked[:2]...)
 	r.mesh.Stop(r.ranked[0])
 	index := r.commit(300)
-	if !r.backedUpWithin(patience, r.leader, index) {
+	if !r.backedUpWithin(timeout, r.leader, index) {
 		t.Fatal("one keeper that is away holds the backup up")
 	}
 	r.mu.Lock()
@@ -112,7 +112,7 @@ func TestAStandInKeepsItsCopyUntilThePreferredKeepersHaveAsMuch(t *testing.T) {
 	r.awaitHeld(index, r.ranked[:2]...)
 	r.mesh.Stop(r.ranked[0])
 	r.mesh.Stop(r.ranked[1])
-	if index = r.commit(1); !r.backedUpWithin(patience, r.leader, index) || r.held(standIn) != index {
+	if index = r.commit(1); !r.backedUpWithin(timeout, r.leader, index) || r.held(standIn) != index {
 		t.Fatal("the next store does not stand in")
 	}
 	r.losePower(r.ranked[0])
@@ -186,7 +186,7 @@ func TestNothingCountsAsBackedUpWhileTheStoresAreOnlySilent(t *testing.T) {
 			node.Zone = fmt.Sprint(node.Down)
 		}
 	})
-	if !r.backedUpWithin(patience, r.follower, index) || r.leader.Figures().Lag < behindRounds*round {
+	if !r.backedUpWithin(timeout, r.follower, index) || r.leader.Figures().Lag < behindRounds*round {
 		t.Errorf("with just one zone down, something still waits, or the figures are %+v", r.leader.Figures())
 	}
 }
@@ -198,7 +198,7 @@ func TestFullStoresHoldUpOnlyNewSnapshotsAndCatchUpOnceTheyHaveRoom(t *testing.T
 		d.full.Store(true)
 	}
 	index := r.commit(1)
-	if !r.passesWithin(patience, r.leader, Mark{Removed: index}) {
+	if !r.passesWithin(timeout, r.leader, Mark{Removed: index}) {
 		t.Fatal("a full cluster could not collect")
 	}
 	if r.backedUpWithin(10*round, r.leader, index) || !r.record().Incomplete {
@@ -209,7 +209,7 @@ func TestFullStoresHoldUpOnlyNewSnapshotsAndCatchUpOnceTheyHaveRoom(t *testing.T
 	r.awaitHeld(index, r.ranked[3])
 	r.await("the lag ends", func() bool { return r.leader.Figures().Lag == 0 })
 	r.await("the root knows", func() bool { return !r.record().Incomplete })
-	if !r.backedUpWithin(patience, r.follower, index) {
+	if !r.backedUpWithin(timeout, r.follower, index) {
 		t.Error("snapshots still wait")
 	}
 }
@@ -235,7 +235,7 @@ func TestOneFullStoreIsNoExcuseWhileTheOthersAreOnlyMarkedDown(t *testing.T) {
 			node.Zone = fmt.Sprint(node.Down)
 		}
 	})
-	if !r.passesWithin(patience, r.leader, Mark{Removed: index}) {
+	if !r.passesWithin(timeout, r.leader, Mark{Removed: index}) {
 		t.Error("a full cluster with one zone down could not collect")
 	}
 }
@@ -341,7 +341,7 @@ func (r *rig) cite(up []uint32) (keepers int) {
 	r.logged.SnapshotsIndex = r.applied + 1
 	r.mu.Unlock()
 	index := r.commit(1)
-	if !r.backedUpWithin(patience, r.leader, index) {
+	if !r.backedUpWithin(timeout, r.leader, index) {
 		r.t.Fatal("the snapshot is never shown")
 	}
 	return len(slices.DeleteFunc(slices.Clone(up), func(node uint32) bool { return r.held(node) < index }))

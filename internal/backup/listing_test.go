@@ -31,7 +31,7 @@ func TestNothingGoesPastTheBackupUntilTheRootHasGivenItUp(t *testing.T) {
 	if r.passesWithin(30*round, r.leader, Mark{Removed: index}) {
 		t.Fatal("shards may be erased that a backup names, on which a recovery would count")
 	}
-	if r.rootDown.Store(false); !r.backedUpWithin(patience, r.follower, index) || !r.record().Incomplete {
+	if r.rootDown.Store(false); !r.backedUpWithin(timeout, r.follower, index) || !r.record().Incomplete {
 		t.Fatalf("something still waits, or the record is %v", r.record())
 	}
 	r.changeNodes(r.ranked, func(node *clusterpb.Node) { node.Down = false })
@@ -68,7 +68,7 @@ func TestAStoreCountsOnlyOnceTheRootListsIt(t *testing.T) {
 	if r.backedUpWithin(30*round, r.leader, index) {
 		t.Fatal("a store counts that a recovery would not miss")
 	}
-	if r.rootDown.Store(false); !r.backedUpWithin(patience, r.leader, index) {
+	if r.rootDown.Store(false); !r.backedUpWithin(timeout, r.leader, index) {
 		t.Fatal("no store is ever listed")
 	}
 }
@@ -80,7 +80,7 @@ func TestAMapThatIsOlderThanTheLogCountsForNothing(t *testing.T) {
 	if r.awaitHeld(index, r.ranked[0]); r.backedUpWithin(10*round, r.leader, index) {
 		t.Fatal("a store counts that the root may have forgotten")
 	}
-	if r.changeMap(func(*clusterpb.Delta) {}); !r.backedUpWithin(patience, r.leader, index) {
+	if r.changeMap(func(*clusterpb.Delta) {}); !r.backedUpWithin(timeout, r.leader, index) {
 		t.Fatal("the newer map does not count either")
 	}
 }

@@ -15,13 +15,13 @@ import (
 // One that the root knows to be given up, or that no other store could keep, needs nothing.
 func CanDoWithout(ctx context.Context, net *transport.Net, m *cluster.Map, group, index uint64, leaves func(transport.Peer) bool) bool {
 	record := m.KeepersOf(group)
-	// Keepers that are written off would else each be kept for the sake of the other's backup, which can never catch up.
+	// Keepers that are declared dead would else each be kept for the sake of the other's backup, which can never catch up.
 	candidates := m.KeeperCandidates(group)
 	onlyDeadKeepers := !slices.ContainsFunc(m.Members(), func(node *clusterpb.Node) bool {
-		return leaves(cluster.Peer(node)) && (!node.WrittenOff || !slices.Contains(candidates, node))
+		return leaves(cluster.Peer(node)) && (!node.DeclaredDead || !slices.Contains(candidates, node))
 	})
 	couldKeep := func(node *clusterpb.Node) bool {
-		return !leaves(cluster.Peer(node)) && !node.Draining && !node.StoreDead && (!node.WrittenOff || !onlyDeadKeepers)
+		return !leaves(cluster.Peer(node)) && !node.Draining && !node.StoreDead && (!node.DeclaredDead || !onlyDeadKeepers)
 	}
 	if record.Lack != clusterpb.Lack_LACK_NONE || !slices.ContainsFunc(candidates, couldKeep) {
 		return true

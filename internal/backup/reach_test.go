@@ -7,7 +7,7 @@ import (
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 )
 
-func TestKeepersThatAreAllWrittenOffDoNotBlockEachOthersRemoval(t *testing.T) {
+func TestKeepersThatAreAllDeclaredDeadDoNotBlockEachOthersRemoval(t *testing.T) {
 	r := newRig(t)
 	for _, keeper := range r.ranked {
 		r.mesh.Stop(keeper)
@@ -16,14 +16,14 @@ func TestKeepersThatAreAllWrittenOffDoNotBlockEachOthersRemoval(t *testing.T) {
 	mayGo := func(node uint32) bool {
 		return CanDoWithout(t.Context(), r.mesh.Net(1), r.maps.Map(), tiles, index, func(p transport.Peer) bool { return p == peer(node) })
 	}
-	for _, writtenOff := range []bool{false, true} {
+	for _, declaredDead := range []bool{false, true} {
 		r.changeMap(func(m *clusterpb.Delta) {
 			for _, keeper := range r.ranked {
-				m.Nodes[keeper-1].Down, m.Nodes[keeper-1].WrittenOff = true, writtenOff
+				m.Nodes[keeper-1].Down, m.Nodes[keeper-1].DeclaredDead = true, declaredDead
 			}
 		})
-		if mayGo(r.ranked[0]) != writtenOff || mayGo(2) {
-			t.Errorf("they are written off: %v; one of them may go: %v; a store that their backups name may go: %v", writtenOff, mayGo(r.ranked[0]), mayGo(2))
+		if mayGo(r.ranked[0]) != declaredDead || mayGo(2) {
+			t.Errorf("they are written off: %v; one of them may go: %v; a store that their backups name may go: %v", declaredDead, mayGo(r.ranked[0]), mayGo(2))
 		}
 	}
 }

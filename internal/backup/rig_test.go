@@ -25,10 +25,10 @@ import (
 )
 
 const (
-	tiles    = 77
-	round    = 10 * time.Millisecond
-	patience = 30 * time.Second
-	nodes    = 7
+	tiles   = 77
+	round   = 10 * time.Millisecond
+	timeout = 30 * time.Second
+	nodes   = 7
 )
 
 func must(t *testing.T, err error) {
@@ -256,7 +256,7 @@ func (r *rig) commit(commands int) uint64 {
 
 func (r *rig) await(what string, condition func() bool) {
 	r.t.Helper()
-	for deadline := time.Now().Add(patience); !condition(); time.Sleep(round) {
+	for deadline := time.Now().Add(timeout); !condition(); time.Sleep(round) {
 		if time.Now().After(deadline) {
 			r.t.Fatalf("still waiting until %s", what)
 		}

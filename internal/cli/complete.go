@@ -13,8 +13,8 @@ import (
 
 const (
 	addressScheme = "varve://"
-	// completionPatience is short, since someone is waiting with a finger on the key.
-	completionPatience = 2 * time.Second
+	// completionTimeout is short, since someone is waiting with a finger on the key.
+	completionTimeout = 2 * time.Second
 )
 
 // addCompletions has the shell complete addresses, and the arguments that a usage line calls NS, or NAME under `ns` and `node`.
@@ -41,7 +41,7 @@ func (a *app) addCompletions(command *cobra.Command) {
 
 // complete offers nothing if the cluster cannot be asked.
 func (a *app) complete(ctx context.Context, word string, list func(context.Context, *client.Client, string) []string) ([]string, cobra.ShellCompDirective) {
-	ctx, cancel := context.WithTimeout(ctx, completionPatience)
+	ctx, cancel := context.WithTimeout(ctx, completionTimeout)
 	defer cancel()
 	c, err := a.connect(0)
 	if err != nil {

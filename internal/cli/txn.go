@@ -99,7 +99,7 @@ unless it moved a file there, which would then be nowhere.`
 
 func (a *app) abortTransaction(ctx context.Context, c *client.Client, args []string) error {
 	t, err := parseTransaction(c, args[0])
-	if namespace, ref, _ := strings.Cut(strings.TrimPrefix(args[0], client.Scheme), "@"); names.IsSpill(ref) {
+	if namespace, ref, _ := strings.Cut(strings.TrimPrefix(args[0], client.Scheme), "@"); names.IsImplicit(ref) {
 		t, err = c.Transaction(namespace, ref), nil // It is a large commit, as `txn ls` shows it.
 	}
 	if err != nil {

@@ -11,7 +11,7 @@ import (
 	"github.com/tidewater-imaging/varve/client"
 )
 
-// hastyRetryFor is how long verify retries a file once another has already outlasted the full patience.
+// hastyRetryFor is how long verify retries a file once another has already outlasted the full timeout.
 const hastyRetryFor = time.Second
 
 type discard struct{}
@@ -94,7 +94,7 @@ type verifier struct {
 func (v *verifier) verifyBatch(ctx context.Context, files []seenFile) error {
 	read, err := readBatch(ctx, v.reader.Load(), files)
 	if err != nil {
-		if err := v.losePatience(ctx, files[len(read)]); err != nil {
+		if err := v.shortenTimeout(ctx, files[len(read)]); err != nil {
 			return err
 		}
 	}
@@ -122,7 +122,7 @@ func (v *verifier) verify(ctx context.Context, file seenFile) error {
 		return nil
 	}
 	if client.Code(err) != client.Damaged {
-		if err := v.losePatience(ctx, file); err != nil {
+		if err := v.shortenTimeout(ctx, file); err != nil {
 			return err
 		}
 	}
@@ -130,8 +130,8 @@ func (v *verifier) verify(ctx context.Context, file seenFile) error {
 	return nil
 }
 
-// losePatience fails if the namespace itself does not answer. Then the fault is not this file's, and all would fail alike.
-func (v *verifier) losePatience(ctx context.Context, file seenFile) error {
+// shortenTimeout fails if the namespace itself does not answer. Then the fault is not this file's, and all would fail alike.
+func (v *verifier) shortenTimeout(ctx context.Context, file seenFile) error {
 	_, err := v.patient.Stat(ctx, file.Address)
 	if err == nil {
 		v.reader.Store(v.hasty)

@@ -225,7 +225,7 @@ func TestAPlaceForAMirrorIsGivenOnlyOnceItIsBackedUp(t *testing.T) {
 	if place, err := take(true, 2*time.Second); err == nil {
 		t.Errorf("place %d is given, though a recovery would forget that", *place)
 	}
-	if place, err := take(false, patience); err != nil || place == nil {
+	if place, err := take(false, timeout); err != nil || place == nil {
 		t.Errorf("with the backup going on, it gives %v, %v", place, err)
 	}
 }

@@ -83,7 +83,7 @@ func TestANodeStartsThoughTheFolderOfItsTablesHasRotted(t *testing.T) {
 // runWithBadFolder starts a node on which a folder, and all below it, gives an error until fsck is called.
 func (o *outage) runWithBadFolder(disk node.Config, folder string, errno syscall.Errno) (fsck func()) {
 	var mended atomic.Bool
-	disk.ReadPatience = time.Second
+	disk.ReadTimeout = time.Second
 	disk.FS = errorfs.Wrap(disk.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if !mended.Load() && strings.HasPrefix(op.Path+"/", "/node/"+folder+"/") {
 			return errno

@@ -20,7 +20,7 @@ func TestFiveMachinesWithoutAVoterAndTwoOthersWaitUntilOneReturns(t *testing.T) 
 	o.awaitWaiting(o.voters[1])
 	o.run(disks[0])
 	o.commit(o.voters[1])
-	if !o.reads(o.voters[1], "paper", patience) {
+	if !o.reads(o.voters[1], "paper", timeout) {
 		t.Error("the snapshot does not read")
 	}
 }
@@ -59,14 +59,14 @@ func (o *outage) expectNoCommit(via string) {
 
 // Two old disks could be all that they hear, and a snapshot that was removed must not read.
 func TestTwoOfThreeMachinesReadSnapshotsAfterAPowerCutOnlyOnceTheThirdIsBack(t *testing.T) {
-	o := newOutageWith(t, "abc", 2*patience)
+	o := newOutageWith(t, "abc", 2*timeout)
 	o.snapshot("paper")
 	disks := o.end(true, o.everyone()...)
 	o.run(disks[1:]...)
 	o.expectUnavailable(o.voters[1], "paper", waitsLong)
 	o.awaitNamedWait("tiles")
 	o.run(disks[0])
-	if !o.reads(o.voters[1], "paper", patience) {
+	if !o.reads(o.voters[1], "paper", timeout) {
 		t.Error("the snapshot does not read")
 	}
 	o.commit(o.voters[1])

@@ -68,8 +68,8 @@ type Config struct {
 	MaxLogBytes int64
 	Tick        time.Duration
 	LeaseLife   time.Duration
-	// ReadPatience is that of host.Server.Rebuild.
-	ReadPatience time.Duration
+	// ReadTimeout is that of host.Server.Rebuild.
+	ReadTimeout time.Duration
 	// Beat is how long a busy gateway gathers small publishes; 0 means commit.DefaultBeat. A leader's is half as long.
 	Beat time.Duration
 	// QueueDelay is that of gateway.Config.
@@ -136,7 +136,7 @@ func (c Config) withDefaults() (Config, error) {
 	case c.Dir == "" || (c.Listen == "" && c.Listener == nil):
 		return c, errs.New(errs.Invalid, "a node needs a directory and an address to listen on")
 	case min(c.ReserveBytes, c.GatewayMemoryBytes, c.TableMemoryBytes, c.MaxLogBytes, c.RepairBytesPerSecond, int64(c.SmallCluster)) < 0,
-		min(c.Tick, c.Beat, c.QueueDelay, c.LeaseLife, c.TransactionLife, c.TrashFor, c.NameRest, c.RepairAfter, c.ReplaceAfter, c.RecodeAfter, c.ScrubEvery, c.CompareEvery, c.HungAfter, c.ReadPatience) < 0:
+		min(c.Tick, c.Beat, c.QueueDelay, c.LeaseLife, c.TransactionLife, c.TrashFor, c.NameRest, c.RepairAfter, c.ReplaceAfter, c.RecodeAfter, c.ScrubEvery, c.CompareEvery, c.HungAfter, c.ReadTimeout) < 0:
 		return c, errs.New(errs.Invalid, "a node's sizes and times cannot be negative")
 	case c.TableMemoryBytes != 0 && c.TableMemoryBytes < leastTableMemoryBytes:
 		return c, errs.New(errs.Invalid, "--table-memory is %d bytes, and must be at least %dKiB; give it a unit, such as MiB", c.TableMemoryBytes, leastTableMemoryBytes>>10)

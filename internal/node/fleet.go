@@ -22,7 +22,7 @@ func fleetMetrics(figure func(func(membership.Parts) uint64) func() float64) []p
 	}
 	return []prometheus.Collector{
 		gauge("varve_nodes_down", "Members that this node's map shows as down.", (*clusterpb.Node).GetDown),
-		gauge("varve_nodes_written_off", "Members that have been down for so long that their shards are rebuilt.", (*clusterpb.Node).GetWrittenOff),
+		gauge("varve_nodes_written_off", "Members that have been down for so long that their shards are rebuilt.", (*clusterpb.Node).GetDeclaredDead),
 		gauge("varve_nodes_slow", "Members that are far slower than their peers.", func(node *clusterpb.Node) bool { return !node.Down && cluster.SlownessOf(node).Limps() }),
 		gauge("varve_nodes_draining", "Members that are draining, or drained and not removed.", (*clusterpb.Node).GetDraining),
 	}

@@ -49,7 +49,7 @@ func FuzzNodeDirectories(f *testing.F) {
 		}
 		y, wait := &yard{}, 500*time.Millisecond
 		if len(edits)+len(damage) == 0 {
-			wait = patience
+			wait = timeout
 		}
 		defer closeSoon(y)
 		config := yardConfig(files.Damaged(fuzztest.NewScript(damage, 18)).Restore(t), "n1")
@@ -58,7 +58,7 @@ func FuzzNodeDirectories(f *testing.F) {
 		ctx, cancel := context.WithTimeout(t.Context(), wait)
 		defer cancel()
 		go func() { <-p.ended; cancel() }()
-		if err := y.read(ctx, t, ""); wait == patience {
+		if err := y.read(ctx, t, ""); wait == timeout {
 			check(t, err)
 		}
 		if ns, err := y.client.GetNamespace(ctx, "tiles"); err == nil && len(edits) == 0 && (ns.Head != yardHead || ns.Snapshots != 2) {

@@ -118,7 +118,7 @@ func (y *yard) start(t testing.TB, config node.Config) *process {
 func (y *yard) clientOf(t testing.TB, gateway string) *client.Client {
 	dial := func(ctx context.Context, _, address string) (net.Conn, error) { return y.dial(ctx, address) }
 	c, err := client.New(client.Config{
-		Endpoints: []string{gateway}, RetryBudget: patience, Transport: &http.Transport{DisableKeepAlives: true, DialContext: dial},
+		Endpoints: []string{gateway}, RetryBudget: timeout, Transport: &http.Transport{DisableKeepAlives: true, DialContext: dial},
 	})
 	check(t, err)
 	return c
@@ -137,7 +137,7 @@ func (y *yard) build(t testing.TB, stripe client.Stripe, names ...string) *yard 
 	for _, name := range names[1:] {
 		y.start(t, yardConfig(vfs.NewMem(), name))
 	}
-	for deadline := time.Now().Add(patience); ; time.Sleep(5 * time.Millisecond) {
+	for deadline := time.Now().Add(timeout); ; time.Sleep(5 * time.Millisecond) {
 		standing := membership.NewGreeter(y.dial).GreetAll(ctx, []string{"n1:1"}, &membershippb.Greeting{})[0]
 		if int(standing.GetNodesUp()) == len(names) {
 			break
@@ -178,7 +178,7 @@ func yardCloser(f *testing.F) (closeSoon func(*yard)) {
 	var closing sync.WaitGroup
 	f.Cleanup(closing.Wait)
 	return func(y *yard) {
-		closed, overdue := make(chan struct{}), time.AfterFunc(2*patience, func() { panic("the nodes do not stop") })
+		closed, overdue := make(chan struct{}), time.AfterFunc(2*timeout, func() { panic("the nodes do not stop") })
 		closing.Go(func() {
 			y.close()
 			overdue.Stop()

@@ -85,7 +85,7 @@ func TestARemovalThatDidNotFreeTheRootDoesNotTakeEffectMuchLater(t *testing.T) {
 // One voter is destroyed, and no mark says so yet. Another comes back with its volume not mounted. If it were admitted,
 // its disk would count no more, and the group would never have a majority again.
 func TestAnEmptyDiskIsNotAdmittedBesideADeadVoterThatIsNotMarkedDown(t *testing.T) {
-	o := newOutageWith(t, "abcab", 4*patience)
+	o := newOutageWith(t, "abcab", 4*timeout)
 	disks := o.end(true, o.voters[:2]...)
 	unmounted := disks[0]
 	unmounted.FS, unmounted.Join = disktest.New(), []string{o.voters[2] + ":1"}

@@ -30,7 +30,7 @@ import (
 
 const (
 	downAfter = 1500 * time.Millisecond
-	patience  = 30 * time.Second
+	timeout   = 30 * time.Second
 	tester    = "tester"
 )
 
@@ -144,7 +144,7 @@ func (s *site) expectEnd(p *process, words string) {
 	s.t.Helper()
 	select {
 	case <-p.ended:
-	case <-time.After(patience):
+	case <-time.After(timeout):
 		s.t.Fatalf("%s runs on, and should stop with %q", p.Advertise, words)
 	}
 	if p.err == nil || !strings.Contains(p.err.Error(), words) {
@@ -198,7 +198,7 @@ func (s *site) client(p *process) *client.Client {
 
 func (s *site) await(what string, condition func() bool) {
 	s.t.Helper()
-	for deadline := time.Now().Add(patience); !condition(); time.Sleep(10 * time.Millisecond) {
+	for deadline := time.Now().Add(timeout); !condition(); time.Sleep(10 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			s.t.Fatalf("still waiting until %s", what)
 		}
@@ -214,7 +214,7 @@ func (s *site) greet(p *process, clusterID string) *membershippb.Standing {
 // repeated, since callers would take the empty map for the node's word.
 func (s *site) mapAt(p *process) *cluster.Map {
 	const greetTimeout = 2 * time.Second
-	for deadline := time.Now().Add(patience); ; {
+	for deadline := time.Now().Add(timeout); ; {
 		sent := time.Now()
 		if standing := s.greet(p, s.id); standing != nil || time.Since(sent) < greetTimeout || time.Now().After(deadline) {
 			return cluster.NewMap(standing.GetDelta())

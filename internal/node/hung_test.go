@@ -77,7 +77,7 @@ func (s *site) leaderOfTiles(c *client.Client, nodes []*process) (leader *proces
 }
 
 func (s *site) publishes(c *client.Client) bool {
-	ctx, cancel := context.WithTimeout(s.t.Context(), patience/3)
+	ctx, cancel := context.WithTimeout(s.t.Context(), timeout/3)
 	defer cancel()
 	_, err := c.Publish(ctx, "tiles", []client.Change{client.Put("new", client.Bytes([]byte(time.Now().String())))}, client.PublishOptions{})
 	return err == nil

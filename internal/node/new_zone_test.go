@@ -27,7 +27,7 @@ func TestStatusIsNeverOKWhileStripesWaitToMoveIntoANewZone(t *testing.T) {
 	w.sees("TOO_FEW_ZONES tiles")
 	w.add("s5", "z", "store", func(c *node.Config) { c.RepairBytesPerSecond = 1 })
 	// The namespace hears of the store a moment after the map does, so there is no pause between the questions.
-	for deadline, crowded := time.Now().Add(patience), false; !crowded; {
+	for deadline, crowded := time.Now().Add(timeout), false; !crowded; {
 		status, err := w.c.Status(ctx)
 		if must(t, err); status.Health == "ok" || time.Now().After(deadline) {
 			stat, err := w.c.Stat(ctx, client.Address{Namespace: "tiles", Path: "striped"})

@@ -290,7 +290,7 @@ func (n *node) runLoops(ctx context.Context, identity *membershippb.Identity, ru
 	group.Go(func() error { n.scrubIdentity(ctx); return nil })
 	group.Go(func() error { return n.checkNewRole(ctx, parts.Meta) })
 	if n.server != nil {
-		group.Go(func() error { return n.server.Rebuild(ctx, parts.Meta, n.ReadPatience) })
+		group.Go(func() error { return n.server.Rebuild(ctx, parts.Meta, n.ReadTimeout) })
 		group.Go(func() error { return n.awaitRoom(ctx) })
 	}
 	if n.store != nil {

@@ -208,7 +208,7 @@ func (o *outage) nonVoters() []string {
 
 func TestAVoterThatJoinedAfterAnotherRunDoesNotGoOnWithAnImageFromBeforeIt(t *testing.T) {
 	// A victim that was marked down would lose its replica in the place of the node that drains.
-	o := newOutageWith(t, "abcabca", 2*patience)
+	o := newOutageWith(t, "abcabca", 2*timeout)
 	keeper, victim, old := o.voters[0], o.voters[1], o.voters[2]
 	disk := o.stopSeen(victim)
 	image := copyOf(disk)

@@ -45,7 +45,7 @@ func TestAGatewayThatWasCutOffCopiesNothingFromASourceThatTheKeyHasLost(t *testi
 	var copying sync.WaitGroup
 	status := http.StatusServiceUnavailable
 	copying.Go(func() {
-		for began := time.Now(); status == http.StatusServiceUnavailable && time.Since(began) < patience; {
+		for began := time.Now(); status == http.StatusServiceUnavailable && time.Since(began) < timeout; {
 			r, _ := http.NewRequestWithContext(ctx, http.MethodPut, "http://"+gateway.Advertise+"/tiles/loot", nil) // The address is sound.
 			r.Header.Set("X-Amz-Content-Sha256", "UNSIGNED-PAYLOAD")
 			r.Header.Set("X-Amz-Copy-Source", "later/a")
@@ -114,7 +114,7 @@ func TestToTakeAccessAwayIsPendingUntilEveryGatewayHasHeard(t *testing.T) {
 	}
 }
 
-// awaitPending makes a withdrawal with little patience, until it has reached the root. It returns who has not heard.
+// awaitPending makes a withdrawal with a short timeout, until it has reached the root. It returns who has not heard.
 func (l locked) awaitPending(unheard *process, withdraw func(*client.Client) error) []string {
 	l.t.Helper()
 	c, err := client.New(client.Config{

@@ -12,7 +12,7 @@ import (
 
 // The requests pass by what the gateway knows, and wait for the root. The answer that tells of the namespace tells of the revocation too.
 func TestAGatewayThatWasCutOffShowsARevokedKeyNothingThatCameLater(t *testing.T) {
-	const rootPatience = 2 * time.Second
+	const rootTimeout = 2 * time.Second
 	l := newLocked(t)
 	config := blank("n4", "a", "n1:1")
 	config.Roles, config.Token, config.SmallCluster = []string{"gateway"}, l.nodes[0].Token, l.nodes[0].SmallCluster
@@ -36,13 +36,13 @@ func TestAGatewayThatWasCutOffShowsARevokedKeyNothingThatCameLater(t *testing.T)
 	} {
 		requests.Go(func() {
 			a := answer{status: http.StatusServiceUnavailable}
-			for began := time.Now(); a.status == http.StatusServiceUnavailable && time.Since(began) < patience; {
+			for began := time.Now(); a.status == http.StatusServiceUnavailable && time.Since(began) < timeout; {
 				sent := time.Now()
 				a = l.send(thief, gateway, line, strings.NewReader(body))
 				// An operator's question waits only so long for the root, and is then answered from what the gateway knew.
 				fleet := line == "POST /v1/Status" || strings.Contains(line, "Node")
 				acted := line == "POST /v1/RemoveNode" && (a.status == http.StatusOK || a.status == http.StatusGatewayTimeout)
-				if fleet && !acted && time.Since(sent) >= rootPatience && a.status != http.StatusForbidden && !strings.Contains(a.body, "later") {
+				if fleet && !acted && time.Since(sent) >= rootTimeout && a.status != http.StatusForbidden && !strings.Contains(a.body, "later") {
 					a.status = http.StatusServiceUnavailable
 				}
 			}

@@ -77,7 +77,7 @@ func (l locked) send(key client.Key, p *process, line string, body io.Reader) an
 		r = signer.SignV4(*r, key.AccessKey, key.SecretKey, "", "us-east-1")
 	}
 	transport := l.transport()
-	transport.ExpectContinueTimeout = patience
+	transport.ExpectContinueTimeout = timeout
 	response, err := transport.RoundTrip(r)
 	if err != nil {
 		return answer{body: err.Error()}
@@ -121,7 +121,7 @@ func TestAGatewayThatWasCutOffObeysNoOrderOfAKeyThatHasLostItsRight(t *testing.T
 	} {
 		orders.Go(func() {
 			a := answer{status: http.StatusServiceUnavailable}
-			for began := time.Now(); a.status == http.StatusServiceUnavailable && time.Since(began) < patience; {
+			for began := time.Now(); a.status == http.StatusServiceUnavailable && time.Since(began) < timeout; {
 				a = l.send(order.key, gateway, order.line, strings.NewReader(order.body))
 			}
 			if a.status != http.StatusForbidden {

@@ -16,7 +16,7 @@ import (
 
 func TestInASmallClusterAChangeOfNamesIsOnEveryDiskWhenItIsAcknowledged(t *testing.T) {
 	s := newSite(t)
-	s.adjustFounded = func(c *node.Config) { c.DownAfter = patience } // Unasked, a node then saves its map four times a second at most.
+	s.adjustFounded = func(c *node.Config) { c.DownAfter = timeout } // Unasked, a node then saves its map four times a second at most.
 	nodes := s.found("abcd")
 	c, created := s.client(nodes[0]), 0
 	// A node that stalls is done without, so a run may have to begin again.
@@ -62,7 +62,7 @@ func TestInAClusterOfThreeAnAcknowledgedChangeOutlastsTheRootsMajority(t *testin
 }
 
 func TestOnFourMachinesAChangeOfNamesIsNotAcknowledgedWhileOnlyTwoDisksHaveIt(t *testing.T) {
-	o := newOutageWith(t, "abcd", patience)
+	o := newOutageWith(t, "abcd", timeout)
 	saveMaps := func(outcome error) {
 		for _, name := range []string{"n3", "n4"} {
 			o.nodes[name].FS.(*disktest.FS).SetHook(func(_ disktest.Op, path string) error {

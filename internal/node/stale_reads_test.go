@@ -50,7 +50,7 @@ func (s *site) foundWithLaggard(snapshot string) laggard {
 	}
 	l.rest = without(nodes, l.follower)
 	l.far, err = client.New(client.Config{
-		Endpoints: []string{l.fellows[0].Advertise, l.fellows[1].Advertise}, Transport: s.transport(), RetryBudget: patience,
+		Endpoints: []string{l.fellows[0].Advertise, l.fellows[1].Advertise}, Transport: s.transport(), RetryBudget: timeout,
 	})
 	must(t, err)
 	t.Cleanup(l.far.Close)

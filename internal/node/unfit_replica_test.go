@@ -54,7 +54,7 @@ func newBusyGroup(t *testing.T, replaceAfter time.Duration, logBytes int64, mess
 func (g *busyGroup) awaitFollowerReplaced() {
 	g.t.Helper()
 	c := g.client(g.leader)
-	for deadline := time.Now().Add(2 * patience); len(g.voters) != 3 || slices.Contains(g.voters, g.follower.Name); time.Sleep(100 * time.Millisecond) {
+	for deadline := time.Now().Add(2 * timeout); len(g.voters) != 3 || slices.Contains(g.voters, g.follower.Name); time.Sleep(100 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			g.t.Fatalf("the voters are still %v, and %s has no successor", g.voters, g.follower.Name)
 		}

@@ -46,7 +46,7 @@ func (o *outage) runWithBadLog(disk node.Config) *failingReads {
 		}
 		return strings.HasPrefix(path, "/node/meta/log/") && !gone.Load()
 	}))
-	spoiled.FS, spoiled.ReadPatience = errorfs.Wrap(disk.FS, reads), time.Second
+	spoiled.FS, spoiled.ReadTimeout = errorfs.Wrap(disk.FS, reads), time.Second
 	o.run(spoiled)
 	return reads
 }
@@ -112,7 +112,7 @@ func TestANodeThatOpensItsPartsAnewOnADiskThatFailsReadsDoesNotEnd(t *testing.T)
 		}
 		return true
 	}))
-	spoiled.FS, spoiled.ReadPatience = errorfs.Wrap(disk.FS, reads), time.Second
+	spoiled.FS, spoiled.ReadTimeout = errorfs.Wrap(disk.FS, reads), time.Second
 	o.run(spoiled)
 	o.await("it has tried again and again", func() bool {
 		select {

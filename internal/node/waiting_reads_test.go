@@ -41,19 +41,19 @@ func (o *outage) syncCommits() {
 }
 
 func TestAGroupThatWaitsAfterAPowerCutReadsItsSnapshotsAndVersions(t *testing.T) {
-	o := newOutageWith(t, "abcab", 2*patience)
+	o := newOutageWith(t, "abcab", 2*timeout)
 	o.snapshot("paper", "draft")
 	must(t, o.client(o.nodes[o.voters[0]]).DeleteSnapshot(t.Context(), "tiles", "draft"))
 	o.syncCommits()
 	o.run(o.end(true, o.everyone()...)[1:]...)
 	o.awaitNamedWait("tiles")
-	if via := o.voters[1]; !o.reads(via, "paper", patience) || !o.reads(via, "v1", patience) || o.reads(via, "draft", time.Second) {
+	if via := o.voters[1]; !o.reads(via, "paper", timeout) || !o.reads(via, "v1", timeout) || o.reads(via, "draft", time.Second) {
 		t.Error("it reads less than it has, or a snapshot that is removed")
 	}
 }
 
 func TestTwoOldVotersThatWaitReadNoSnapshotThatWasRemoved(t *testing.T) {
-	o := newOutageWith(t, "abcab", 2*patience)
+	o := newOutageWith(t, "abcab", 2*timeout)
 	o.snapshot("draft")
 	first, second := o.image(o.voters[1]), o.image(o.voters[2])
 	must(t, o.client(o.nodes[o.voters[0]]).DeleteSnapshot(t.Context(), "tiles", "draft"))
@@ -65,13 +65,13 @@ func TestTwoOldVotersThatWaitReadNoSnapshotThatWasRemoved(t *testing.T) {
 }
 
 func TestTheOneVoterThatRestartsReadsItsSnapshotsOnTheNotariesWord(t *testing.T) {
-	o := newOutageWith(t, "abcab", 2*patience)
+	o := newOutageWith(t, "abcab", 2*timeout)
 	o.snapshot("paper", "draft")
 	must(t, o.client(o.nodes[o.voters[0]]).DeleteSnapshot(t.Context(), "tiles", "draft"))
 	o.syncCommits()
 	o.run(o.end(true, o.voters...)[1])
 	via := o.nonVoters()[0]
-	if !o.reads(via, "paper", patience) || !o.reads(via, "v1", patience) || o.reads(via, "draft", time.Second) {
+	if !o.reads(via, "paper", timeout) || !o.reads(via, "v1", timeout) || o.reads(via, "draft", time.Second) {
 		t.Error("it reads less than it has, or a snapshot that is removed")
 	}
 }
@@ -82,7 +82,7 @@ func TestAGroupThatWaitsReadsItsSnapshotsWhereMachinesRunTwoNodes(t *testing.T) 
 	var all []*process
 	for i, machine := range "aabcdbcd" {
 		config := blank(fmt.Sprint("n", i+1), string(machine), "n1:1")
-		config.FS, config.ReplaceAfter, config.DownAfter = disktest.New(), time.Hour, 2*patience
+		config.FS, config.ReplaceAfter, config.DownAfter = disktest.New(), time.Hour, 2*timeout
 		if config.Machine, config.Roles = string(machine), []string{"meta", "gateway"}; i >= 1 && i <= 4 {
 			config.Roles = []string{"store"}
 		}
@@ -100,7 +100,7 @@ func TestAGroupThatWaitsReadsItsSnapshotsWhereMachinesRunTwoNodes(t *testing.T) 
 	o.snapshot("paper")
 	dead := o.nodes[o.voters[0]].Machine
 	o.run(slices.DeleteFunc(o.end(true, o.everyone()...), func(disk node.Config) bool { return disk.Machine == dead })...)
-	if via := o.voters[1]; !o.reads(via, "paper", patience) || !o.reads(via, "v1", patience) {
+	if via := o.voters[1]; !o.reads(via, "paper", timeout) || !o.reads(via, "v1", timeout) {
 		t.Error("it reads less than it has")
 	}
 }

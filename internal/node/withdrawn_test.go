@@ -15,7 +15,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/node"
 )
 
-// hasty is far, with less patience.
+// hasty is far, with a shorter timeout.
 func (l laggard) hasty() *client.Client {
 	c, err := client.New(client.Config{
 		Endpoints: []string{l.fellows[0].Advertise, l.fellows[1].Advertise}, OnlyEndpoints: true, Transport: l.transport(), RetryBudget: 5 * time.Second,
@@ -162,10 +162,10 @@ func TestTheDeletionOfANamespaceThatHadASnapshotWaitsForAReplicaThatHasBeenRepla
 }
 
 // A node that has been silent for long may still be only cut off. That it is gone for good takes an operator's word.
-func TestARemovalIsPendingForANodeThatIsWrittenOffUntilThatIsRemoved(t *testing.T) {
+func TestARemovalIsPendingForANodeThatIsDeclaredDeadUntilThatIsRemoved(t *testing.T) {
 	l, ctx := newReplacedLaggard(t, 10*time.Second), t.Context()
 	l.await("the follower is written off", func() bool {
-		return !slices.ContainsFunc(l.fellows, func(p *process) bool { return !l.mapAt(p).NodeNamed(l.follower.Name).GetWrittenOff() })
+		return !slices.ContainsFunc(l.fellows, func(p *process) bool { return !l.mapAt(p).NodeNamed(l.follower.Name).GetDeclaredDead() })
 	})
 	l.wantUnheard("draft", func(c *client.Client) error {
 		err := c.DeleteSnapshot(ctx, "tiles", "draft")

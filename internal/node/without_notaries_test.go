@@ -18,7 +18,7 @@ func (s *site) expectRefusal(via *process, what string, call func(context.Contex
 	c, err := client.New(client.Config{Endpoints: []string{via.Advertise}, Transport: s.transport(), RetryBudget: time.Millisecond})
 	must(s.t, err)
 	defer c.Close()
-	ctx, cancel := context.WithTimeout(s.t.Context(), patience)
+	ctx, cancel := context.WithTimeout(s.t.Context(), timeout)
 	defer cancel()
 	if err := call(ctx, c); client.Code(err) != client.Unavailable || ctx.Err() != nil {
 		s.t.Fatalf("%s gave %v", what, err)

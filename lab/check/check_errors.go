@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// GatewayBound is the Go client's default AnswerTimeout, which is meant to outlast a gateway's own patience.
+	// GatewayBound is the Go client's default AnswerTimeout, which is meant to outlast a gateway's own timeout.
 	GatewayBound = 20 * time.Second
 	// ClientBound covers a call's retries, its last attempt and the settling of that.
 	ClientBound = 75 * time.Second

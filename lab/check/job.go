@@ -19,8 +19,8 @@ const (
 	folders, filesPerFolder = 4, 4
 	// maxResends bounds what a job sends for one write.
 	maxResends = 4
-	// rawPatience is how long a job waits for a single attempt.
-	rawPatience    = 3 * time.Second
+	// rawTimeout is how long a job waits for a single attempt.
+	rawTimeout     = 3 * time.Second
 	meanRest       = 20 * time.Millisecond
 	gatewaysPerJob = 4
 )
@@ -150,20 +150,20 @@ func (j *job) door() Door {
 	return j.anyGateway()
 }
 
-// patience bounds a call. Now and then a job walks away in the middle of one.
-func (j *job) patience(ctx context.Context, d Door) (context.Context, context.CancelFunc) {
+// timeout bounds a call. Now and then a job walks away in the middle of one.
+func (j *job) timeout(ctx context.Context, d Door) (context.Context, context.CancelFunc) {
 	switch {
 	case j.oneIn(50):
 		return context.WithTimeout(ctx, time.Duration(j.random.Int64N(int64(10*time.Millisecond))))
 	case d.gateway() != "":
-		return context.WithTimeout(ctx, rawPatience)
+		return context.WithTimeout(ctx, rawTimeout)
 	}
 	return context.WithTimeout(ctx, ClientBound+time.Second)
 }
 
 func (j *job) look(ctx context.Context) {
 	d := j.door()
-	ctx, cancel := j.patience(ctx, d)
+	ctx, cancel := j.timeout(ctx, d)
 	defer cancel()
 	if call := j.List(ctx, d, 3+j.random.IntN(20), Call{}); call.Code == CodeOK {
 		j.seen = call
@@ -173,7 +173,7 @@ func (j *job) look(ctx context.Context) {
 func (j *job) readSomething(ctx context.Context) { j.readThrough(ctx, j.door()) }
 
 func (j *job) readThrough(ctx context.Context, d Door) {
-	ctx, cancel := j.patience(ctx, d)
+	ctx, cancel := j.timeout(ctx, d)
 	defer cancel()
 	call := Call{Path: j.drawPath()}
 	switch n := j.random.IntN(8); {
@@ -250,7 +250,7 @@ func (j *job) submit(ctx context.Context, draft Write) (ack *Call, failed bool) 
 
 // attempt makes one call. Sometimes a twin races it through another gateway, to repeat or to settle it.
 func (j *job) attempt(ctx context.Context, d Door, req request, kind string) *Call {
-	ctx, cancel := j.patience(ctx, d)
+	ctx, cancel := j.timeout(ctx, d)
 	defer cancel()
 	var twin sync.WaitGroup
 	defer twin.Wait()

@@ -24,7 +24,7 @@ func recurring(seed uint64) *Content {
 
 // probeRetention asks about versions near the edge of retention.
 func (j *job) probeRetention(ctx context.Context) {
-	ctx, cancel := j.patience(ctx, j.goClient())
+	ctx, cancel := j.timeout(ctx, j.goClient())
 	defer cancel()
 	switch j.random.IntN(4) {
 	case 0:

@@ -42,7 +42,7 @@ func (j *job) viewByS3(ctx context.Context, call Call) *Call {
 func (j *job) writeByS3(ctx context.Context, draft Write) *Call {
 	draft.S3, draft.Multipart = true, draft.Changes[0].Content != nil && j.oneIn(4)
 	d := j.anyS3Door()
-	ctx, cancel := j.patience(ctx, d)
+	ctx, cancel := j.timeout(ctx, d)
 	defer cancel()
 	return j.send(ctx, d, j.newRequest(j.declare(draft)), Call{Kind: kindWrite})
 }

@@ -59,7 +59,7 @@ func (j *job) stage(ctx context.Context, txn *open, changes ...Change) bool {
 func (j *job) view(ctx context.Context, call Call) *Call { return j.viewThrough(ctx, j.door(), call) }
 
 func (j *job) viewThrough(ctx context.Context, d Door, call Call) *Call {
-	ctx, cancel := j.patience(ctx, d)
+	ctx, cancel := j.timeout(ctx, d)
 	defer cancel()
 	switch {
 	case call.Path == sheafFolder:
@@ -77,7 +77,7 @@ func (txn *open) at(path string) Call { return Call{In: txn.id, Ref: txn.ref, Pa
 // end sends one call. An abort is sent with no request ID, so it is never settled.
 func (j *job) end(ctx context.Context, txn *open, how string) {
 	w, d := j.declare(Write{In: txn.id, Ref: txn.ref, End: how}), j.door()
-	ctx, cancel := j.patience(ctx, d)
+	ctx, cancel := j.timeout(ctx, d)
 	defer cancel()
 	j.send(ctx, d, j.newRequest(w), Call{Kind: kindWrite})
 }

@@ -27,7 +27,7 @@ func (j *job) runSentry(ctx context.Context, stop <-chan struct{}) {
 		if len(leaders) == 0 {
 			continue
 		}
-		ctx, cancel := context.WithTimeout(ctx, rawPatience)
+		ctx, cancel := context.WithTimeout(ctx, rawTimeout)
 		if d := j.run.direct(leaders[j.random.IntN(len(leaders))]); j.oneIn(4) {
 			j.List(ctx, d, 24, Call{})
 		} else {
@@ -41,7 +41,7 @@ func (j *job) runSentry(ctx context.Context, stop <-chan struct{}) {
 func (j *job) runScribe(ctx context.Context, stop <-chan struct{}) {
 	var sent []request
 	for j.rest(stop, max(2*j.load.Rest, 4*watcherRest)) {
-		ctx, cancel := context.WithTimeout(ctx, 2*rawPatience)
+		ctx, cancel := context.WithTimeout(ctx, 2*rawTimeout)
 		put := Change{Path: j.drawPath(), Content: &Content{j.random.Uint64() | uniqueSeeds, 100 + j.random.Int64N(4<<10)}}
 		req := j.newRequest(j.declare(Write{Changes: []Change{put}}))
 		if call := j.send(ctx, j.anyGateway(), req, Call{Kind: kindWrite}); call.Code == CodeOK {

@@ -102,7 +102,7 @@ func (a *app) loadCommand() *cobra.Command {
 	flags.StringVar(&f.where.configFile, "config", "", "`FILE` that lists the cluster's endpoints (default: $VARVE_CONFIG, or a default place)")
 	flags.StringSliceVar(&c.MetricsURLs, "metrics", nil, "`URL` of a server's Prometheus page, instead of those that the store names; may be repeated")
 	flags.DurationVar(&c.Timeout, "timeout", load.DefaultTimeout, "give up an operation after this long, plus a second for every 2 MiB")
-	flags.DurationVar(&c.Patience, "retry-for", load.DefaultPatience, "how long to retry a step of the preload or the read-back")
+	flags.DurationVar(&c.RetryFor, "retry-for", load.DefaultRetryFor, "how long to retry a step of the preload or the read-back")
 	flags.IntVar(&c.SetUpJobs, "set-up-jobs", load.DefaultSetUpJobs, "how many jobs preload and read back")
 	flags.IntVar(&c.ReadBackFiles, "read-back", load.DefaultReadBackFiles, "read back a sample of at most `N` paths")
 	flags.DurationVar(&c.ReadBackTime, "read-back-for", load.DefaultReadBackTime, "end the read-back after this long")
@@ -130,7 +130,7 @@ func (f *loadFlags) complete(file string) error {
 	c := &f.config
 	unusable := func(factor float64) bool { return !(factor > 0) || math.IsInf(factor, 0) }
 	if unusable(c.Load) || unusable(c.Data) || slices.ContainsFunc(c.Ladder, unusable) || f.namespaces < 0 || min(c.SetUpJobs, c.ReadBackFiles) < 1 ||
-		min(c.MeetTimeout, c.Timeout, c.Patience, c.ReadBackTime) <= 0 {
+		min(c.MeetTimeout, c.Timeout, c.RetryFor, c.ReadBackTime) <= 0 {
 		return errors.New("every factor, count and time must be above 0")
 	}
 	if c.FindMax && len(c.Ladder) > 0 {

@@ -13,7 +13,7 @@ import (
 const (
 	// While packs are short, a status has every namespace count its packs; so it is not asked for too often.
 	watchInterval = time.Second
-	watchPatience = 10 * time.Second
+	watchTimeout  = 10 * time.Second
 	// A gateway that is asked keeps a link to every meta node. This many outlast the loss of a zone.
 	watchGateways = 4
 )
@@ -53,7 +53,7 @@ func (f whereFlags) watchHealth(ctx context.Context) (finish func() []report.Hea
 
 // sampleHealth errs towards a long repair: bad news is dated when it was asked for, and good news when it came.
 func sampleHealth(ctx context.Context, c *client.Client) (report.Health, error) {
-	ctx, cancel := context.WithTimeout(ctx, watchPatience)
+	ctx, cancel := context.WithTimeout(ctx, watchTimeout)
 	defer cancel()
 	at := time.Now()
 	status, err := c.Status(ctx)

@@ -134,7 +134,7 @@ func (r *run) connect(nodes []string, transport http.RoundTripper, endpoint func
 
 // await returns the last error of an attempt that never succeeds.
 func (r *run) await(ctx context.Context, what string, attempt func() error) error {
-	for until := time.Now().Add(r.Patience); ; time.Sleep(r.DownAfter / 4) {
+	for until := time.Now().Add(r.Timeout); ; time.Sleep(r.DownAfter / 4) {
 		err := attempt()
 		if err == nil {
 			return nil

@@ -75,7 +75,7 @@ const versions = "versions"
 // countVersions gives what a verdict would count if the load ended now, and the namespaces behind each count.
 func (n *nemesis) countVersions(fewest int) (counts map[string]int, behind map[string][]string, err error) {
 	counts, behind = map[string]int{check.FewestVersions: math.MaxInt}, map[string][]string{}
-	return counts, behind, n.ask(n.Patience/3, func(ctx context.Context, c *client.Client) error {
+	return counts, behind, n.ask(n.Timeout/3, func(ctx context.Context, c *client.Client) error {
 		for _, rec := range n.watch.Recorders() {
 			ns, err := c.GetNamespace(ctx, rec.Name)
 			if err != nil {

@@ -56,16 +56,16 @@ func (n *nemesis) heal() {
 
 // await fails the run if a wait does not end.
 func (n *nemesis) await(what string, try func() error) {
-	deadline := time.Now().Add(n.Patience)
+	deadline := time.Now().Add(n.Timeout)
 	for err := try(); err != nil && n.sleep(n.DownAfter/8); err = try() {
 		if time.Now().After(deadline) {
-			n.fail(fmt.Errorf("waited %v for %s: %w", n.Patience, what, err))
+			n.fail(fmt.Errorf("waited %v for %s: %w", n.Timeout, what, err))
 		}
 	}
 }
 
 func (n *nemesis) status(through ...string) (status client.Status, err error) {
-	err = n.ask(n.Patience/3, func(ctx context.Context, c *client.Client) (err error) {
+	err = n.ask(n.Timeout/3, func(ctx context.Context, c *client.Client) (err error) {
 		status, err = c.Status(ctx)
 		return err
 	}, through...)
@@ -189,7 +189,7 @@ func (n *nemesis) remove(node string) error {
 	})
 	var members []client.Node
 	var refusal error
-	err := n.ask(n.Patience/3, func(ctx context.Context, c *client.Client) (err error) {
+	err := n.ask(n.Timeout/3, func(ctx context.Context, c *client.Client) (err error) {
 		_, refusal = c.RemoveNode(ctx, node, client.RemoveOptions{})
 		n.say(operator, "node rm %s: %s", node, outcome(refusal))
 		if mayForce(node, refusal, awaited, n.look(node).gone) {
@@ -227,7 +227,7 @@ func (n *nemesis) endDrain(node string) error {
 	if m.retired {
 		return nil
 	}
-	err := n.ask(n.Patience/3, func(ctx context.Context, c *client.Client) error {
+	err := n.ask(n.Timeout/3, func(ctx context.Context, c *client.Client) error {
 		if m.staying {
 			return c.CancelDrain(ctx, node)
 		}

@@ -167,7 +167,7 @@ func (n *nemesis) end(who string, how ending, nodes ...string) {
 		case how == byPowerOff:
 			err = n.site.PowerOff(node)
 		case how == byStop && was.running:
-			ctx, cancel := context.WithTimeout(context.WithoutCancel(n.ctx), n.Patience)
+			ctx, cancel := context.WithTimeout(context.WithoutCancel(n.ctx), n.Timeout)
 			defer cancel()
 			// A disk that has failed may well fail to close, but must not hang the stop.
 			if err = n.site.Stop(ctx, node); ctx.Err() == nil && (was.since.lostShards || was.since.lostReplicas) {

@@ -111,13 +111,13 @@ func (s *scene) keptItsVoters() bool {
 // The jobs' commits fall where they fall. A scene that needs one at a certain moment makes its own, which is recorded like theirs.
 
 // commit puts a file through a gateway, and waits a little for the answer. The call goes on if none comes by then.
-func (s *scene) commit(gateway string, patience time.Duration) {
-	s.put(gateway, "probe", s.newContent(), patience)
+func (s *scene) commit(gateway string, timeout time.Duration) {
+	s.put(gateway, "probe", s.newContent(), timeout)
 }
 
 func (s *scene) newContent() check.Content { return check.Content{Seed: s.Uint64() | 1<<63, Size: 100} }
 
-func (s *scene) put(gateway, path string, content check.Content, patience time.Duration) {
+func (s *scene) put(gateway, path string, content check.Content, timeout time.Duration) {
 	name, answered := s.group, make(chan struct{})
 	if name == root {
 		name = pick(s.dice, s.watch.Namespaces()...)
@@ -128,7 +128,7 @@ func (s *scene) put(gateway, path string, content check.Content, patience time.D
 		defer cancel()
 		s.watch.Recorder(name).Put(ctx, s.watch.Direct(gateway), path, content, "")
 	})
-	timer := time.NewTimer(patience)
+	timer := time.NewTimer(timeout)
 	defer timer.Stop()
 	select {
 	case <-answered:

@@ -162,7 +162,7 @@ func (n *nemesis) finish(ctx context.Context, config Config) {
 	if n.ctx.Err() != nil {
 		var cancel context.CancelFunc
 		// A cluster that does not heal uses up the bound, and must still be read.
-		ctx, cancel = context.WithTimeout(ctx, check.HealBound+n.Patience/3)
+		ctx, cancel = context.WithTimeout(ctx, check.HealBound+n.Timeout/3)
 		defer cancel()
 	}
 	record := n.watch.Finish(ctx)

@@ -96,6 +96,6 @@ type Traits struct {
 	ExactTime bool
 	// These are the nodes' settings of the same names. The schedule takes its lengths from them.
 	Tick, DownAfter, LeaseLife, RepairAfter, ReplaceAfter, HungAfter, TrashFor time.Duration
-	// Patience bounds the wait for what must happen, but has no promised time. It allows for a busy machine.
-	Patience time.Duration
+	// Timeout bounds the wait for what must happen, but has no promised time. It allows for a busy machine.
+	Timeout time.Duration
 }

@@ -15,11 +15,11 @@ const root = "(root)"
 func sound(m *member) bool { return present(m) && m.running && !m.paused && m.disk == rig.Disk{} }
 
 // ask makes calls through the nodes that are sound, or through the ones that are named.
-func (n *nemesis) ask(patience time.Duration, calls func(context.Context, *client.Client) error, through ...string) error {
+func (n *nemesis) ask(timeout time.Duration, calls func(context.Context, *client.Client) error, through ...string) error {
 	if len(through) == 0 {
 		through = n.where(sound)
 	}
-	config := client.Config{Transport: n.site.Transport(), RetryBudget: patience}
+	config := client.Config{Transport: n.site.Transport(), RetryBudget: timeout}
 	for _, node := range through {
 		config.Endpoints = append(config.Endpoints, n.look(node).URL)
 	}
@@ -28,7 +28,7 @@ func (n *nemesis) ask(patience time.Duration, calls func(context.Context, *clien
 		return err
 	}
 	defer c.Close()
-	ctx, cancel := context.WithTimeout(n.ctx, patience)
+	ctx, cancel := context.WithTimeout(n.ctx, timeout)
 	defer cancel()
 	return calls(ctx, c)
 }
@@ -47,10 +47,10 @@ func (n *nemesis) locate(group string) (voters []string) {
 	return without(voters, n.where(func(m *member) bool { return !present(m) })...)
 }
 
-func (n *nemesis) locateWithin(group string, patience time.Duration) (answered bool) {
+func (n *nemesis) locateWithin(group string, timeout time.Duration) (answered bool) {
 	var leader string
 	var voters []string
-	err := n.ask(patience, func(ctx context.Context, c *client.Client) error {
+	err := n.ask(timeout, func(ctx context.Context, c *client.Client) error {
 		if group == root {
 			status, err := c.Status(ctx)
 			leader, voters = status.RootLeader, status.RootReplicas
@@ -85,7 +85,7 @@ func (n *nemesis) allGroupsAnswer() bool {
 func (n *nemesis) measureSpare() error {
 	const most = 3
 	n.spare = most
-	return n.ask(n.Patience, func(ctx context.Context, c *client.Client) error {
+	return n.ask(n.Timeout, func(ctx context.Context, c *client.Client) error {
 		for _, name := range n.watch.Namespaces() {
 			ns, err := c.GetNamespace(ctx, name)
 			if err != nil {

@@ -23,7 +23,7 @@ import (
 // The defaults of Config.
 const (
 	DefaultTimeout       = 30 * time.Second
-	DefaultPatience      = 2 * time.Minute
+	DefaultRetryFor      = 2 * time.Minute
 	DefaultMeetTimeout   = time.Hour
 	DefaultSetUpJobs     = 32
 	DefaultReadBackFiles = 50_000
@@ -52,8 +52,8 @@ type Config struct {
 	MeetTimeout time.Duration
 	// Timeout ends an operation that has been sent. A large one gets more, in proportion to its bytes.
 	Timeout time.Duration
-	// Patience is how long a step outside the timed part is tried again.
-	Patience time.Duration
+	// RetryFor is how long a step outside the timed part is tried again.
+	RetryFor time.Duration
 	// SetUpJobs is the number of jobs that preload, warm up and read back.
 	SetUpJobs int
 	// The read-back stops after this many files or this long.
@@ -71,7 +71,7 @@ func (c *Config) fillIn() {
 	c.Duration = cmp.Or(c.Duration, time.Duration(c.Workload.DurationS*float64(time.Second)))
 	c.MeetTimeout = cmp.Or(c.MeetTimeout, DefaultMeetTimeout)
 	c.Timeout = cmp.Or(c.Timeout, DefaultTimeout)
-	c.Patience = cmp.Or(c.Patience, DefaultPatience)
+	c.RetryFor = cmp.Or(c.RetryFor, DefaultRetryFor)
 	c.SetUpJobs = cmp.Or(c.SetUpJobs, DefaultSetUpJobs)
 	c.ReadBackFiles = cmp.Or(c.ReadBackFiles, DefaultReadBackFiles)
 	c.ReadBackTime = cmp.Or(c.ReadBackTime, DefaultReadBackTime)

@@ -28,18 +28,18 @@ func (r *run) timeout(bytes int64) time.Duration {
 	return r.Timeout + time.Duration(float64(bytes)/slowestBytesPerS*float64(time.Second))
 }
 
-// persist repeats a step that is safe to repeat, while it fails in a way that may pass and Patience lasts.
+// persist repeats a step that is safe to repeat, while it fails in a way that may pass and RetryFor lasts.
 func (r *run) persist(ctx context.Context, bytes int64, step func(context.Context) error) error {
 	start := time.Now()
-	return r.repeat(ctx, r.timeout(bytes), func() bool { return time.Since(start) <= r.Patience }, step)
+	return r.repeat(ctx, r.timeout(bytes), func() bool { return time.Since(start) <= r.RetryFor }, step)
 }
 
 // insist is persist for the long steps before the first trial, of which a store under overload finishes only some
 // at a time. It gives none up while others are being finished.
 func (r *run) insist(ctx context.Context, step func(context.Context) error) error {
 	start := time.Now()
-	err := r.repeat(ctx, max(r.Patience, r.timeout(r.abilities.BatchBytes+r.largestFile)), func() bool {
-		return time.Since(time.Unix(0, max(start.UnixNano(), r.progressedUnixNs.Load()))) <= r.Patience
+	err := r.repeat(ctx, max(r.RetryFor, r.timeout(r.abilities.BatchBytes+r.largestFile)), func() bool {
+		return time.Since(time.Unix(0, max(start.UnixNano(), r.progressedUnixNs.Load()))) <= r.RetryFor
 	}, step)
 	if err == nil {
 		r.progressedUnixNs.Store(time.Now().UnixNano())

@@ -98,7 +98,7 @@ func notaryClauses() []clause {
 		without("count-any-later-note", "TestNoOverlappingNoteCountsBeforeItsNotariesHaveIt", "backing/overlap.go", "b.isHeld(n.noting, n.Sets, n.HasAgreed, nobody)", "true"),
 		without("overlap-no-notes", "TestCommandsAreAnsweredWhileTheNotariesSyncsTakeOverFourSeconds", "backing/backing.go", "\t\tb.overlapSlowNote(most)\n", ""),
 		without("write-twice-on-a-slow-disk", "TestCommandsAreAnsweredWhileTheNotariesSyncsTakeOverFourSeconds", "notary/disk.go", ">= slowSave {", ">= 9*slowSave {"),
-		without("look-at-no-starts", "TestALookIsRefusedIfItRestsOnAStartThatIsOvertaken", "notary/notary.go", ", Starts: n.laterThan(note.Starts)}", "}"),
+		without("look-at-no-starts", "TestAReadCheckIsRefusedIfItRestsOnAStartThatIsOvertaken", "notary/notary.go", ", Starts: n.laterThan(note.Starts)}", "}"),
 		without("read-behind-a-note", "TestAFreshReadWaitsForNoNotarysDisk", "backing/backing.go", "\tb.checkReadsPastSlowNote(tally.most.Read)\n", ""),
 		without("found-without-a-set", "TestAGroupThatIsFoundedWithItsSetAsksThatWhateverItWouldPresume", "lifecycle.go", ", Notaries: set.ToWire()}", "}").
 			and("metadata/consensus/passover.go", "len(everyNode) == 0", "true"),

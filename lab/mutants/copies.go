@@ -1,14 +1,14 @@
 package mutants
 
-// copyClauses are those by which an overtaken copy has the stores read what has taken its source's place (rule 3).
+// copyClauses are those by which a copy whose source has changed has the stores read the new one (rule 3).
 func copyClauses() []clause {
 	const gateway = "internal/gateway/commit"
 	return []clause{
 		{mutant{name: "copy-a-new-source-unread", edits: []edit{
-			{gateway + "/overtaken.go", "p.pl.packs.RangesRead(p.ns.Id, sources.GetPacks(), sources.GetRanges())", "sources != nil"},
-		}}, "TestASmallCopyThatIsOvertakenInItsBatchHasItsNewSourceReadAndNeedsNoSpill", gateway},
+			{gateway + "/source_changed.go", "p.pl.packs.RangesRead(p.ns.Id, sources.GetPacks(), sources.GetRanges())", "sources != nil"},
+		}}, "TestASmallCopyWhoseSourceChangesInItsBatchHasTheNewOneReadAndNeedsNoImplicitTransaction", gateway},
 		{mutant{name: "name-only-some-sources", edits: []edit{
-			{"internal/metadata/namespace/overtaken.go", " || readsHistory(c)", ""},
-		}}, "TestTheLogTellsAnOvertakenCopyWhatAQueryWouldAboutItsSources", gateway},
+			{"internal/metadata/namespace/source_changed.go", " || readsHistory(c)", ""},
+		}}, "TestTheLogTellsACopyWhatAQueryWouldAboutItsChangedSources", gateway},
 	}
 }

@@ -17,7 +17,7 @@ func roomClauses() []clause {
 		without("go-on-after-discarding-the-floor", "TestAReplicaRecoversAgainIfItsRecoveryMayHaveEndedOnWhatWasDiscarded",
 			"discards.go", "floor.Index > r.applied.Load()", "false"),
 		without("let-commands-take-the-last-segment", "TestTwoVotersWhoseQueuesFindNoRoomElectALeaderWithoutTheThirdAndLoseNothing",
-			"disk.go", "RoomPatience: roomPatience", "RoomPatience: 0"),
+			"disk.go", "RoomTimeout: roomTimeout", "RoomTimeout: 0"),
 		inFile("erase-what-a-start-could-not-read", "TestAReadErrorThatAStartMeetsInTheLogErasesNothingAndTheShardsAreBackOnceItPasses",
 			"storage/store/replay.go", "a.unread = !whole", "a.unread = !whole && false"),
 		inCluster("keep-the-trash-of-a-refused-namespace", "TestANearlyFullClusterRefusesItsLargestNamespaceFirst",

@@ -87,7 +87,7 @@ func (n *node) tell() error {
 	if r.owed++; r.paused {
 		return nil
 	}
-	_ = r.receipts.SetReadDeadline(time.Now().Add(child.Patience)) // A pipe takes one.
+	_ = r.receipts.SetReadDeadline(time.Now().Add(child.Timeout)) // A pipe takes one.
 	_, err := io.ReadFull(r.receipts, make([]byte, r.owed))
 	if r.owed = 0; errors.Is(err, os.ErrDeadlineExceeded) {
 		return fmt.Errorf("node %s does not take its orders", n.Name)

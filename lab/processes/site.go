@@ -107,11 +107,11 @@ func (s *Site) TokenHolder() http.RoundTripper { return s.identity.Transport() }
 
 func (s *Site) found(ctx context.Context) error {
 	nodes := s.Nodes()
-	founder, err := client.New(client.Config{Endpoints: []string{s.all()[0].address}, Transport: s.identity.Transport(), RetryBudget: child.Patience})
+	founder, err := client.New(client.Config{Endpoints: []string{s.all()[0].address}, Transport: s.identity.Transport(), RetryBudget: child.Timeout})
 	if err != nil {
 		return err
 	}
-	first, err := client.New(client.Config{Endpoints: []string{nodes[0].URL}, Transport: s.transport, RetryBudget: child.Patience})
+	first, err := client.New(client.Config{Endpoints: []string{nodes[0].URL}, Transport: s.transport, RetryBudget: child.Timeout})
 	if err != nil {
 		return err
 	}
@@ -120,7 +120,7 @@ func (s *Site) found(ctx context.Context) error {
 		return fmt.Errorf("found the cluster: %w", err)
 	}
 	var status client.Status
-	for deadline := time.Now().Add(child.Patience); ctx.Err() == nil && time.Now().Before(deadline); time.Sleep(s.Traits().Tick) {
+	for deadline := time.Now().Add(child.Timeout); ctx.Err() == nil && time.Now().Before(deadline); time.Sleep(s.Traits().Tick) {
 		if status, err = first.Status(ctx); err == nil && status.NodesUp == len(nodes) && status.Health == "ok" {
 			return nil
 		}
@@ -147,7 +147,7 @@ func (s *Site) Traits() faults.Traits {
 		RepairAfter: 4 * time.Second, ReplaceAfter: 4 * time.Second, HungAfter: 6 * time.Second,
 		// A trash hides an erase that comes a little early, so half of the seeds have next to none.
 		TrashFor: []time.Duration{time.Millisecond, 2 * time.Second}[s.seed%2],
-		Patience: child.Patience,
+		Timeout:  child.Timeout,
 	}
 }
 

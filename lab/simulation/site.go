@@ -26,7 +26,7 @@ const (
 	clientsAddress = "clients:1"
 	// labProcess holds the clients, the faults and the site itself. The nodes' processes follow it.
 	labProcess = 1
-	patience   = 3 * time.Minute
+	timeout    = 3 * time.Minute
 	pollEvery  = 200 * time.Millisecond
 )
 
@@ -72,7 +72,7 @@ func (s *site) found(ctx context.Context) error {
 	for _, m := range s.machines {
 		m.start()
 	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	operator, err := client.New(client.Config{Endpoints: []string{s.machines[0].URL}, Transport: s.transport})
 	if err != nil {
@@ -87,7 +87,7 @@ func (s *site) found(ctx context.Context) error {
 			return nil
 		}
 		if ctx.Err() != nil {
-			return fmt.Errorf("the new cluster is not whole after %v: %+v, %v", patience, status, err)
+			return fmt.Errorf("the new cluster is not whole after %v: %+v, %v", timeout, status, err)
 		}
 	}
 }
@@ -107,7 +107,7 @@ func (s *site) wire(from, to string) *rig.Wire {
 func (s *site) Traits() faults.Traits {
 	n := s.settings.Node
 	return faults.Traits{
-		PowerOff: true, Pause: true, ShiftClock: true, ExactTime: true, Patience: patience,
+		PowerOff: true, Pause: true, ShiftClock: true, ExactTime: true, Timeout: timeout,
 		Tick: n.Tick, DownAfter: n.DownAfter, LeaseLife: n.LeaseLife, RepairAfter: n.RepairAfter, ReplaceAfter: n.ReplaceAfter,
 		HungAfter: n.HungAfter, TrashFor: n.TrashFor,
 	}

@@ -29,7 +29,7 @@ type Stage int32
 
 const (
 	Stage_STAGE_VOTER Stage = 0
-	// It may be made a learner. It has no vote, so it can be struck at any time.
+	// It may be made a learner. It has no vote, so it can be removed at any time.
 	Stage_STAGE_LEARNER Stage = 1
 	// It has caught up, and may be given the vote.
 	Stage_STAGE_ADMITTED Stage = 2
@@ -93,7 +93,7 @@ const (
 	// The replica is to leave.
 	Act_ACT_DISMISS Act = 4
 	// Takes out of the list a learner, or a leaving replica that Raft has removed.
-	Act_ACT_STRIKE Act = 5
+	Act_ACT_REMOVE Act = 5
 	Act_ACT_LOSE   Act = 6
 	// A voter that was lost runs again. It may be leaving.
 	Act_ACT_FIND   Act = 7
@@ -112,7 +112,7 @@ var (
 		2:   "ACT_ADMIT",
 		3:   "ACT_CONFIRM",
 		4:   "ACT_DISMISS",
-		5:   "ACT_STRIKE",
+		5:   "ACT_REMOVE",
 		6:   "ACT_LOSE",
 		7:   "ACT_FIND",
 		9:   "ACT_REHOME",
@@ -125,7 +125,7 @@ var (
 		"ACT_ADMIT":       2,
 		"ACT_CONFIRM":     3,
 		"ACT_DISMISS":     4,
-		"ACT_STRIKE":      5,
+		"ACT_REMOVE":      5,
 		"ACT_LOSE":        6,
 		"ACT_FIND":        7,
 		"ACT_REHOME":      9,
@@ -236,8 +236,8 @@ type Node struct {
 	DiskId string `protobuf:"bytes,12,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
 	// Nodes that name the same machine fail together. Empty means a machine of its own.
 	Machine string `protobuf:"bytes,13,opt,name=machine,proto3" json:"machine,omitempty"`
-	// It has been down for `repair_after`, so its shards are rebuilt, and it no longer counts for its zone.
-	WrittenOff bool `protobuf:"varint,14,opt,name=written_off,json=writtenOff,proto3" json:"written_off,omitempty"`
+	// It has been down for `repair_after`, so its shards are rebuilt, and it no longer counts for its zone. Users see it as `written-off`.
+	DeclaredDead bool `protobuf:"varint,14,opt,name=declared_dead,json=declaredDead,proto3" json:"declared_dead,omitempty"`
 	// It is being emptied, and takes no new shards or replicas.
 	Draining bool `protobuf:"varint,15,opt,name=draining,proto3" json:"draining,omitempty"`
 	// An operator has said that it is gone for good. It is down, has no role, and has an incarnation that no disk has.
@@ -248,7 +248,7 @@ type Node struct {
 	FateEpoch uint64 `protobuf:"varint,18,opt,name=fate_epoch,json=fateEpoch,proto3" json:"fate_epoch,omitempty"`
 	// It was a store until it was removed. It keeps its place in the shuffles, so that the other copysets stay as they are.
 	WasStore bool `protobuf:"varint,24,opt,name=was_store,json=wasStore,proto3" json:"was_store,omitempty"`
-	// Its store's disk has died while the node runs. Namespaces take the store as written off; its replicas stay.
+	// Its store's disk has died while the node runs. Namespaces take the store as declared dead; its replicas stay.
 	StoreDead bool `protobuf:"varint,30,opt,name=store_dead,json=storeDead,proto3" json:"store_dead,omitempty"`
 	// The disk under its log and tables is full, so its replicas take no commits. They are replaced as if it were down.
 	MetaFull bool `protobuf:"varint,75,opt,name=meta_full,json=metaFull,proto3" json:"meta_full,omitempty"`
@@ -389,9 +389,9 @@ func (x *Node) GetMachine() string {
 	return ""
 }
 
-func (x *Node) GetWrittenOff() bool {
+func (x *Node) GetDeclaredDead() bool {
 	if x != nil {
-		return x.WrittenOff
+		return x.DeclaredDead
 	}
 	return false
 }
@@ -2092,15 +2092,15 @@ func (x *Join) GetNewestLevel() uint32 {
 
 // UpdateNode changes a node's record, if it is still the one that the sender saw.
 type UpdateNode struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	Id          uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Incarnation uint32                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	SeenEpoch   uint64                 `protobuf:"varint,3,opt,name=seen_epoch,json=seenEpoch,proto3" json:"seen_epoch,omitempty"`
-	Down        *bool                  `protobuf:"varint,4,opt,name=down,proto3,oneof" json:"down,omitempty"`
-	Address     *string                `protobuf:"bytes,5,opt,name=address,proto3,oneof" json:"address,omitempty"`
-	FreeBytes   *uint64                `protobuf:"varint,6,opt,name=free_bytes,json=freeBytes,proto3,oneof" json:"free_bytes,omitempty"`
-	WrittenOff  *bool                  `protobuf:"varint,7,opt,name=written_off,json=writtenOff,proto3,oneof" json:"written_off,omitempty"`
-	Draining    *bool                  `protobuf:"varint,8,opt,name=draining,proto3,oneof" json:"draining,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Id           uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Incarnation  uint32                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	SeenEpoch    uint64                 `protobuf:"varint,3,opt,name=seen_epoch,json=seenEpoch,proto3" json:"seen_epoch,omitempty"`
+	Down         *bool                  `protobuf:"varint,4,opt,name=down,proto3,oneof" json:"down,omitempty"`
+	Address      *string                `protobuf:"bytes,5,opt,name=address,proto3,oneof" json:"address,omitempty"`
+	FreeBytes    *uint64                `protobuf:"varint,6,opt,name=free_bytes,json=freeBytes,proto3,oneof" json:"free_bytes,omitempty"`
+	DeclaredDead *bool                  `protobuf:"varint,7,opt,name=declared_dead,json=declaredDead,proto3,oneof" json:"declared_dead,omitempty"`
+	Draining     *bool                  `protobuf:"varint,8,opt,name=draining,proto3,oneof" json:"draining,omitempty"`
 	// Adds one to the node's crashes.
 	Crashed bool `protobuf:"varint,9,opt,name=crashed,proto3" json:"crashed,omitempty"`
 	// If set, no node's fate may have changed after this epoch, so that two drains cannot each count on the other node.
@@ -2190,9 +2190,9 @@ func (x *UpdateNode) GetFreeBytes() uint64 {
 	return 0
 }
 
-func (x *UpdateNode) GetWrittenOff() bool {
-	if x != nil && x.WrittenOff != nil {
-		return *x.WrittenOff
+func (x *UpdateNode) GetDeclaredDead() bool {
+	if x != nil && x.DeclaredDead != nil {
+		return *x.DeclaredDead
 	}
 	return false
 }
@@ -2413,7 +2413,7 @@ type ReplicaChange struct {
 	StandIn  bool   `protobuf:"varint,6,opt,name=stand_in,json=standIn,proto3" json:"stand_in,omitempty"`
 	// For ACT_REHOME, which names no replica.
 	Home uint32 `protobuf:"varint,7,opt,name=home,proto3" json:"home,omitempty"`
-	// For ACT_STRIKE: a leaving replica is listed as former. Unset in older logs.
+	// For ACT_REMOVE: a leaving replica is listed as former. Unset in older logs.
 	Remember bool `protobuf:"varint,536,opt,name=remember,proto3" json:"remember,omitempty"`
 	// For ACT_RELIST, whose replica is the leader.
 	Voters        []uint64 `protobuf:"fixed64,80,rep,packed,name=voters,proto3" json:"voters,omitempty"`
@@ -3518,7 +3518,7 @@ var File_clusterpb_cluster_proto protoreflect.FileDescriptor
 
 const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x17clusterpb/cluster.proto\x12\rvarve.cluster\x1a\x13varvepb/varve.proto\"\xc5\x05\n" +
+	"\x17clusterpb/cluster.proto\x12\rvarve.cluster\x1a\x13varvepb/varve.proto\"\xc9\x05\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -3534,9 +3534,8 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	" \x01(\x04R\tfreeBytes\x12\x14\n" +
 	"\x05epoch\x18\v \x01(\x04R\x05epoch\x12\x17\n" +
 	"\adisk_id\x18\f \x01(\tR\x06diskId\x12\x18\n" +
-	"\amachine\x18\r \x01(\tR\amachine\x12\x1f\n" +
-	"\vwritten_off\x18\x0e \x01(\bR\n" +
-	"writtenOff\x12\x1a\n" +
+	"\amachine\x18\r \x01(\tR\amachine\x12#\n" +
+	"\rdeclared_dead\x18\x0e \x01(\bR\fdeclaredDead\x12\x1a\n" +
 	"\bdraining\x18\x0f \x01(\bR\bdraining\x12\x18\n" +
 	"\aremoved\x18\x10 \x01(\bR\aremoved\x12\x18\n" +
 	"\acrashes\x18\x11 \x01(\x04R\acrashes\x12\x1d\n" +
@@ -3694,7 +3693,7 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"seen_epoch\x18\x02 \x01(\x04R\tseenEpoch\x12-\n" +
 	"\x12former_incarnation\x18\x03 \x01(\rR\x11formerIncarnation\x12\"\n" +
 	"\foldest_level\x18\xfa\x01 \x01(\rR\voldestLevel\x12\"\n" +
-	"\fnewest_level\x18\xfb\x01 \x01(\rR\vnewestLevel\"\xd2\x05\n" +
+	"\fnewest_level\x18\xfb\x01 \x01(\rR\vnewestLevel\"\xd8\x05\n" +
 	"\n" +
 	"UpdateNode\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12 \n" +
@@ -3704,9 +3703,8 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\x04down\x18\x04 \x01(\bH\x00R\x04down\x88\x01\x01\x12\x1d\n" +
 	"\aaddress\x18\x05 \x01(\tH\x01R\aaddress\x88\x01\x01\x12\"\n" +
 	"\n" +
-	"free_bytes\x18\x06 \x01(\x04H\x02R\tfreeBytes\x88\x01\x01\x12$\n" +
-	"\vwritten_off\x18\a \x01(\bH\x03R\n" +
-	"writtenOff\x88\x01\x01\x12\x1f\n" +
+	"free_bytes\x18\x06 \x01(\x04H\x02R\tfreeBytes\x88\x01\x01\x12(\n" +
+	"\rdeclared_dead\x18\a \x01(\bH\x03R\fdeclaredDead\x88\x01\x01\x12\x1f\n" +
 	"\bdraining\x18\b \x01(\bH\x04R\bdraining\x88\x01\x01\x12\x18\n" +
 	"\acrashed\x18\t \x01(\bR\acrashed\x12(\n" +
 	"\x10seen_fates_epoch\x18\n" +
@@ -3723,8 +3721,8 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\x05_downB\n" +
 	"\n" +
 	"\b_addressB\r\n" +
-	"\v_free_bytesB\x0e\n" +
-	"\f_written_offB\v\n" +
+	"\v_free_bytesB\x10\n" +
+	"\x0e_declared_deadB\v\n" +
 	"\t_drainingB\r\n" +
 	"\v_store_deadB\f\n" +
 	"\n" +
@@ -3851,7 +3849,7 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\vACT_CONFIRM\x10\x03\x12\x0f\n" +
 	"\vACT_DISMISS\x10\x04\x12\x0e\n" +
 	"\n" +
-	"ACT_STRIKE\x10\x05\x12\f\n" +
+	"ACT_REMOVE\x10\x05\x12\f\n" +
 	"\bACT_LOSE\x10\x06\x12\f\n" +
 	"\bACT_FIND\x10\a\x12\x0e\n" +
 	"\n" +

@@ -39,7 +39,7 @@ func (m *Node) CloneVT() *Node {
 	r.Epoch = m.Epoch
 	r.DiskId = m.DiskId
 	r.Machine = m.Machine
-	r.WrittenOff = m.WrittenOff
+	r.DeclaredDead = m.DeclaredDead
 	r.Draining = m.Draining
 	r.Removed = m.Removed
 	r.Crashes = m.Crashes
@@ -656,9 +656,9 @@ func (m *UpdateNode) CloneVT() *UpdateNode {
 		tmpVal := *rhs
 		r.FreeBytes = &tmpVal
 	}
-	if rhs := m.WrittenOff; rhs != nil {
+	if rhs := m.DeclaredDead; rhs != nil {
 		tmpVal := *rhs
-		r.WrittenOff = &tmpVal
+		r.DeclaredDead = &tmpVal
 	}
 	if rhs := m.Draining; rhs != nil {
 		tmpVal := *rhs
@@ -1282,9 +1282,9 @@ func (m *Node) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x78
 	}
-	if m.WrittenOff {
+	if m.DeclaredDead {
 		i--
-		if m.WrittenOff {
+		if m.DeclaredDead {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -3104,9 +3104,9 @@ func (m *UpdateNode) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x40
 	}
-	if m.WrittenOff != nil {
+	if m.DeclaredDead != nil {
 		i--
-		if *m.WrittenOff {
+		if *m.DeclaredDead {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -4354,7 +4354,7 @@ func (m *Node) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.WrittenOff {
+	if m.DeclaredDead {
 		n += 2
 	}
 	if m.Draining {
@@ -5089,7 +5089,7 @@ func (m *UpdateNode) SizeVT() (n int) {
 	if m.FreeBytes != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.FreeBytes))
 	}
-	if m.WrittenOff != nil {
+	if m.DeclaredDead != nil {
 		n += 2
 	}
 	if m.Draining != nil {
@@ -5901,7 +5901,7 @@ func (m *Node) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 14:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field WrittenOff", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field DeclaredDead", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -5918,7 +5918,7 @@ func (m *Node) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.WrittenOff = bool(v != 0)
+			m.DeclaredDead = bool(v != 0)
 		case 15:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Draining", wireType)
@@ -10074,7 +10074,7 @@ func (m *UpdateNode) UnmarshalVT(dAtA []byte) error {
 			m.FreeBytes = &v
 		case 7:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field WrittenOff", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field DeclaredDead", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -10092,7 +10092,7 @@ func (m *UpdateNode) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			b := bool(v != 0)
-			m.WrittenOff = &b
+			m.DeclaredDead = &b
 		case 8:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Draining", wireType)

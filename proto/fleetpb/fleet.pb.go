@@ -203,7 +203,7 @@ type Branch struct {
 	Node        uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
 	Incarnation uint32                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// How long its answer is waited for.
-	PatienceMs    uint32    `protobuf:"varint,3,opt,name=patience_ms,json=patienceMs,proto3" json:"patience_ms,omitempty"`
+	TimeoutMs     uint32    `protobuf:"varint,3,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	Below         []*Branch `protobuf:"bytes,4,rep,name=below,proto3" json:"below,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -253,9 +253,9 @@ func (x *Branch) GetIncarnation() uint32 {
 	return 0
 }
 
-func (x *Branch) GetPatienceMs() uint32 {
+func (x *Branch) GetTimeoutMs() uint32 {
 	if x != nil {
-		return x.PatienceMs
+		return x.TimeoutMs
 	}
 	return 0
 }
@@ -1198,12 +1198,12 @@ const file_fleetpb_fleet_proto_rawDesc = "" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06voters\x18\x04 \x03(\x06R\x06voters\x12\x1b\n" +
 	"\tcaught_up\x18\x05 \x03(\x06R\bcaughtUp\x12\x1a\n" +
-	"\bnotaries\x18\x06 \x03(\x06R\bnotaries\"\x8a\x01\n" +
+	"\bnotaries\x18\x06 \x03(\x06R\bnotaries\"\x88\x01\n" +
 	"\x06Branch\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +
-	"\vincarnation\x18\x02 \x01(\rR\vincarnation\x12\x1f\n" +
-	"\vpatience_ms\x18\x03 \x01(\rR\n" +
-	"patienceMs\x12)\n" +
+	"\vincarnation\x18\x02 \x01(\rR\vincarnation\x12\x1d\n" +
+	"\n" +
+	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\x12)\n" +
 	"\x05below\x18\x04 \x03(\v2\x13.varve.fleet.BranchR\x05below\"8\n" +
 	"\aReports\x12-\n" +
 	"\areports\x18\x01 \x03(\v2\x13.varve.fleet.ReportR\areports\"\x8e\t\n" +

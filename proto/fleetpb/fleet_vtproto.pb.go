@@ -91,7 +91,7 @@ func (m *Branch) CloneVT() *Branch {
 	r := new(Branch)
 	r.Node = m.Node
 	r.Incarnation = m.Incarnation
-	r.PatienceMs = m.PatienceMs
+	r.TimeoutMs = m.TimeoutMs
 	if rhs := m.Below; rhs != nil {
 		tmpContainer := make([]*Branch, len(rhs))
 		for k, v := range rhs {
@@ -638,8 +638,8 @@ func (m *Branch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x22
 		}
 	}
-	if m.PatienceMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PatienceMs))
+	if m.TimeoutMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeoutMs))
 		i--
 		dAtA[i] = 0x18
 	}
@@ -1656,8 +1656,8 @@ func (m *Branch) SizeVT() (n int) {
 	if m.Incarnation != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Incarnation))
 	}
-	if m.PatienceMs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.PatienceMs))
+	if m.TimeoutMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimeoutMs))
 	}
 	if len(m.Below) > 0 {
 		for _, e := range m.Below {
@@ -2507,9 +2507,9 @@ func (m *Branch) UnmarshalVT(dAtA []byte) error {
 			}
 		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PatienceMs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field TimeoutMs", wireType)
 			}
-			m.PatienceMs = 0
+			m.TimeoutMs = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2519,7 +2519,7 @@ func (m *Branch) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.PatienceMs |= uint32(b&0x7F) << shift
+				m.TimeoutMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -309,8 +309,8 @@ type Command struct {
 	//	*Command_Mended
 	//	*Command_Checked
 	//	*Command_Raised
-	//	*Command_Relieve
-	//	*Command_Vouch
+	//	*Command_ReleaseCopies
+	//	*Command_Verification
 	//	*Command_NoteBackup
 	//	*Command_BeginEra
 	//	*Command_Fence
@@ -574,19 +574,19 @@ func (x *Command) GetRaised() *Raised {
 	return nil
 }
 
-func (x *Command) GetRelieve() *Relieve {
+func (x *Command) GetReleaseCopies() *ReleaseCopies {
 	if x != nil {
-		if x, ok := x.Op.(*Command_Relieve); ok {
-			return x.Relieve
+		if x, ok := x.Op.(*Command_ReleaseCopies); ok {
+			return x.ReleaseCopies
 		}
 	}
 	return nil
 }
 
-func (x *Command) GetVouch() *Vouch {
+func (x *Command) GetVerification() *Verification {
 	if x != nil {
-		if x, ok := x.Op.(*Command_Vouch); ok {
-			return x.Vouch
+		if x, ok := x.Op.(*Command_Verification); ok {
+			return x.Verification
 		}
 	}
 	return nil
@@ -718,12 +718,12 @@ type Command_Raised struct {
 	Raised *Raised `protobuf:"bytes,30,opt,name=raised,proto3,oneof"`
 }
 
-type Command_Relieve struct {
-	Relieve *Relieve `protobuf:"bytes,145,opt,name=relieve,proto3,oneof"`
+type Command_ReleaseCopies struct {
+	ReleaseCopies *ReleaseCopies `protobuf:"bytes,145,opt,name=release_copies,json=releaseCopies,proto3,oneof"`
 }
 
-type Command_Vouch struct {
-	Vouch *Vouch `protobuf:"bytes,165,opt,name=vouch,proto3,oneof"`
+type Command_Verification struct {
+	Verification *Verification `protobuf:"bytes,165,opt,name=verification,proto3,oneof"`
 }
 
 type Command_NoteBackup struct {
@@ -787,9 +787,9 @@ func (*Command_Checked) isCommand_Op() {}
 
 func (*Command_Raised) isCommand_Op() {}
 
-func (*Command_Relieve) isCommand_Op() {}
+func (*Command_ReleaseCopies) isCommand_Op() {}
 
-func (*Command_Vouch) isCommand_Op() {}
+func (*Command_Verification) isCommand_Op() {}
 
 func (*Command_NoteBackup) isCommand_Op() {}
 
@@ -823,15 +823,16 @@ type Commit struct {
 	// If a write to a client's transaction becomes a job, its request is answered when that ends. Only older logs lack this.
 	Awaited bool `protobuf:"varint,195,opt,name=awaited,proto3" json:"awaited,omitempty"`
 	// For a rollback, or a source such as ~1: the head, and its transaction's stamp, from before the stores were asked.
-	// It is `overtaken` if it may have come to name other files. Entries of format 2.10 have neither.
+	// It gets `source_changed` if it may have come to name other files. Entries of format 2.10 have neither.
 	AskedHead  *uint64 `protobuf:"varint,345,opt,name=asked_head,json=askedHead,proto3,oneof" json:"asked_head,omitempty"`
 	AskedStamp []byte  `protobuf:"bytes,346,opt,name=asked_stamp,json=askedStamp,proto3" json:"asked_stamp,omitempty"`
 	// For a source that other commits can change: the head from before the stores were asked. A small commit, or a write to a branch,
-	// is `overtaken` if it takes a later file. In a spill's piece it sets `watches_copies`. Entries up to format 3.10 lack this and the next two.
+	// gets `source_changed` if it takes a later file. In an implicit transaction's piece it sets `watches_copies`. Entries up to format
+	// 3.10 lack this and the next two.
 	CopiesHead *uint64 `protobuf:"varint,490,opt,name=copies_head,json=copiesHead,proto3,oneof" json:"copies_head,omitempty"`
 	// Likewise for a copy within a branch: the last entry that had made it, or written a file there.
 	CopiesWritten *uint64 `protobuf:"varint,510,opt,name=copies_written,json=copiesWritten,proto3,oneof" json:"copies_written,omitempty"`
-	// It has been overtaken before. If it takes a later file again, the writers of its sources wait for its next attempt.
+	// Its source has changed before. If it takes a later file again, the writers of its sources wait for its next attempt.
 	Freezes bool `protobuf:"varint,511,opt,name=freezes,proto3" json:"freezes,omitempty"`
 	// Which branch of that name the transaction must be. It needs level 2.
 	BranchId      uint64 `protobuf:"varint,585,opt,name=branch_id,json=branchId,proto3" json:"branch_id,omitempty"`
@@ -1145,11 +1146,11 @@ type Begin struct {
 	// Staging room to set aside for it.
 	ReserveBytes uint64 `protobuf:"varint,16,opt,name=reserve_bytes,json=reserveBytes,proto3" json:"reserve_bytes,omitempty"`
 	Branch       string `protobuf:"bytes,17,opt,name=branch,proto3" json:"branch,omitempty"`
-	// As in a Transaction. Only in older logs does a spill lack it.
+	// As in a Transaction. Only in older logs does an implicit transaction lack it.
 	ExactConditions bool `protobuf:"varint,197,opt,name=exact_conditions,json=exactConditions,proto3" json:"exact_conditions,omitempty"`
 	// The name of the key in whose share it counts. Entries of format 2.10 lack this, as do those of a cluster without keys.
 	Holder string `protobuf:"bytes,341,opt,name=holder,proto3" json:"holder,omitempty"`
-	// For a spill, and entries up to format 3.10 lack both. It is refused if a ref that it reads comes to name other files.
+	// For an implicit transaction, and entries up to format 3.10 lack both. It is refused if a ref that it reads comes to name other files.
 	WatchesSources bool `protobuf:"varint,355,opt,name=watches_sources,json=watchesSources,proto3" json:"watches_sources,omitempty"`
 	// It does no work while a commit of the same changes waits ahead of it, though they have no key.
 	WaitsForTwins bool `protobuf:"varint,356,opt,name=waits_for_twins,json=waitsForTwins,proto3" json:"waits_for_twins,omitempty"`
@@ -1323,9 +1324,9 @@ type CommitTransaction struct {
 	OnConflict  string                 `protobuf:"bytes,3,opt,name=on_conflict,json=onConflict,proto3" json:"on_conflict,omitempty"`
 	// As for a Commit.
 	Unconfirmed *varvepb.Error `protobuf:"bytes,65,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
-	// If it has to wait its turn, it is published only on a Vouch that follows its check. Entries of format 2.10 lack this.
+	// If it has to wait its turn, it is published only on a Verification that follows its check. Entries of format 2.10 lack this.
 	AskAgain bool `protobuf:"varint,165,opt,name=ask_again,json=askAgain,proto3" json:"ask_again,omitempty"`
-	// It names more than its gateway could have the stores read. It gets its turn only on a Vouch that they have.
+	// It names more than its gateway could have the stores read. It gets its turn only on a Verification that they have.
 	Unread bool `protobuf:"varint,166,opt,name=unread,proto3" json:"unread,omitempty"`
 	// As in the client's request.
 	BranchId uint64 `protobuf:"varint,585,opt,name=branch_id,json=branchId,proto3" json:"branch_id,omitempty"`
@@ -1422,8 +1423,9 @@ func (x *CommitTransaction) GetAskedWritten() uint64 {
 	return 0
 }
 
-// Vouch brings the stores' answer to the question that a waiting commit has had since some entry. It does nothing if that is no longer open.
-type Vouch struct {
+// Verification brings the stores' answer to the verify request that a waiting commit has had since some entry. It does nothing if that
+// is no longer open.
+type Verification struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Lease      uint64                 `protobuf:"varint,1,opt,name=lease,proto3" json:"lease,omitempty"`
 	AskedIndex uint64                 `protobuf:"varint,2,opt,name=asked_index,json=askedIndex,proto3" json:"asked_index,omitempty"`
@@ -1433,20 +1435,20 @@ type Vouch struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Vouch) Reset() {
-	*x = Vouch{}
+func (x *Verification) Reset() {
+	*x = Verification{}
 	mi := &file_namespacepb_commands_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Vouch) String() string {
+func (x *Verification) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Vouch) ProtoMessage() {}
+func (*Verification) ProtoMessage() {}
 
-func (x *Vouch) ProtoReflect() protoreflect.Message {
+func (x *Verification) ProtoReflect() protoreflect.Message {
 	mi := &file_namespacepb_commands_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1458,26 +1460,26 @@ func (x *Vouch) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Vouch.ProtoReflect.Descriptor instead.
-func (*Vouch) Descriptor() ([]byte, []int) {
+// Deprecated: Use Verification.ProtoReflect.Descriptor instead.
+func (*Verification) Descriptor() ([]byte, []int) {
 	return file_namespacepb_commands_proto_rawDescGZIP(), []int{7}
 }
 
-func (x *Vouch) GetLease() uint64 {
+func (x *Verification) GetLease() uint64 {
 	if x != nil {
 		return x.Lease
 	}
 	return 0
 }
 
-func (x *Vouch) GetAskedIndex() uint64 {
+func (x *Verification) GetAskedIndex() uint64 {
 	if x != nil {
 		return x.AskedIndex
 	}
 	return 0
 }
 
-func (x *Vouch) GetUnconfirmed() *varvepb.Error {
+func (x *Verification) GetUnconfirmed() *varvepb.Error {
 	if x != nil {
 		return x.Unconfirmed
 	}
@@ -1531,7 +1533,7 @@ func (x *Renew) GetTransaction() string {
 type Abort struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Transaction string                 `protobuf:"bytes,1,opt,name=transaction,proto3" json:"transaction,omitempty"`
-	// A client asks for it, and the transaction is a spill. That ends only if the log is at work on it.
+	// A client asks for it, and the transaction is an implicit one. That ends only if the log is at work on it.
 	ByClient bool `protobuf:"varint,90,opt,name=by_client,json=byClient,proto3" json:"by_client,omitempty"`
 	// As in the client's request.
 	BranchId      uint64 `protobuf:"varint,585,opt,name=branch_id,json=branchId,proto3" json:"branch_id,omitempty"`
@@ -1926,8 +1928,8 @@ func (x *Raised) GetRaisedIndex() uint64 {
 	return 0
 }
 
-// Relieve ends some fallbacks. Since each was made, the stores have read enough of the packs in which its blocks now lie.
-type Relieve struct {
+// ReleaseCopies ends some previous copies. Since each was made, the stores have read enough of the packs in which its blocks now lie.
+type ReleaseCopies struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// At most 1,000, as a Survey gave them.
 	Keys          [][]byte `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
@@ -1935,20 +1937,20 @@ type Relieve struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Relieve) Reset() {
-	*x = Relieve{}
+func (x *ReleaseCopies) Reset() {
+	*x = ReleaseCopies{}
 	mi := &file_namespacepb_commands_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Relieve) String() string {
+func (x *ReleaseCopies) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Relieve) ProtoMessage() {}
+func (*ReleaseCopies) ProtoMessage() {}
 
-func (x *Relieve) ProtoReflect() protoreflect.Message {
+func (x *ReleaseCopies) ProtoReflect() protoreflect.Message {
 	mi := &file_namespacepb_commands_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1960,12 +1962,12 @@ func (x *Relieve) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Relieve.ProtoReflect.Descriptor instead.
-func (*Relieve) Descriptor() ([]byte, []int) {
+// Deprecated: Use ReleaseCopies.ProtoReflect.Descriptor instead.
+func (*ReleaseCopies) Descriptor() ([]byte, []int) {
 	return file_namespacepb_commands_proto_rawDescGZIP(), []int{17}
 }
 
-func (x *Relieve) GetKeys() [][]byte {
+func (x *ReleaseCopies) GetKeys() [][]byte {
 	if x != nil {
 		return x.Keys
 	}
@@ -2023,7 +2025,7 @@ type Change struct {
 	Change *varvepb.Change        `protobuf:"bytes,1,opt,name=change,proto3" json:"change,omitempty"`
 	// The content of a put.
 	Blocks []*blockpb.Block `protobuf:"bytes,2,rep,name=blocks,proto3" json:"blocks,omitempty"`
-	// The log sets this itself, for a change that a spill keeps: what follows the lease in the key of its row.
+	// The log sets this itself, for a change that an implicit transaction keeps: what follows the lease in the key of its row.
 	Id []byte `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
 	// A put's, as in a File. A gateway moves it here from the put's map, which each replica would have to build and sort.
 	Metadata []string `protobuf:"bytes,4,rep,name=metadata,proto3" json:"metadata,omitempty"`
@@ -2695,12 +2697,12 @@ type Result struct {
 	Outcome *varvepb.Outcome       `protobuf:"bytes,2,opt,name=outcome,proto3" json:"outcome,omitempty"`
 	// With an error: the packs that the gate turned away. The request may be sent again with new ones.
 	Refusals []*Refusal `protobuf:"bytes,3,rep,name=refusals,proto3" json:"refusals,omitempty"`
-	// With an error: the commit is too large for one entry. The request may be sent again as a spill.
+	// With an error: the commit is too large for one entry. The request may be sent again as an implicit transaction.
 	TooLarge bool `protobuf:"varint,6,opt,name=too_large,json=tooLarge,proto3" json:"too_large,omitempty"`
 	// For a shared lease: a large upload waits for its spare, so it is to be ended.
 	GiveBack bool `protobuf:"varint,390,opt,name=give_back,json=giveBack,proto3" json:"give_back,omitempty"`
 	// With an error: the commit may name an old file that the stores were not asked about. The request may be sent again.
-	Overtaken bool `protobuf:"varint,345,opt,name=overtaken,proto3" json:"overtaken,omitempty"`
+	SourceChanged bool `protobuf:"varint,345,opt,name=source_changed,json=sourceChanged,proto3" json:"source_changed,omitempty"`
 	// With that, for a small commit that only copies files of the head.
 	Sources *SourceRanges `protobuf:"bytes,11,opt,name=sources,proto3" json:"sources,omitempty"`
 	// With an error: a change to a folder, in a transaction, has found no file before this path. The request may be sent again to look on.
@@ -2799,9 +2801,9 @@ func (x *Result) GetGiveBack() bool {
 	return false
 }
 
-func (x *Result) GetOvertaken() bool {
+func (x *Result) GetSourceChanged() bool {
 	if x != nil {
-		return x.Overtaken
+		return x.SourceChanged
 	}
 	return false
 }
@@ -3733,10 +3735,10 @@ type Held struct {
 	Next  []byte          `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
 	// How far the replica that answered had applied its log.
 	Applied uint64 `protobuf:"varint,3,opt,name=applied,proto3" json:"applied,omitempty"`
-	// The fallbacks that have such a shard. They follow the last pack, so none that becomes one is missed.
-	Fallbacks     *Fallbacks `protobuf:"bytes,175,opt,name=fallbacks,proto3" json:"fallbacks,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The previous copies that have such a shard. They follow the last pack, so none that becomes one is missed.
+	PreviousCopies *PreviousCopies `protobuf:"bytes,175,opt,name=previous_copies,json=previousCopies,proto3" json:"previous_copies,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Held) Reset() {
@@ -3790,9 +3792,9 @@ func (x *Held) GetApplied() uint64 {
 	return 0
 }
 
-func (x *Held) GetFallbacks() *Fallbacks {
+func (x *Held) GetPreviousCopies() *PreviousCopies {
 	if x != nil {
-		return x.Fallbacks
+		return x.PreviousCopies
 	}
 	return nil
 }
@@ -3810,10 +3812,10 @@ type Locate struct {
 	Detail Detail `protobuf:"varint,15,opt,name=detail,proto3,enum=varve.namespace.Detail" json:"detail,omitempty"`
 	// The asker has the file that this version wrote to the path. If that is still the one, the answer has only `at` and `unchanged`.
 	KnownVersion uint64 `protobuf:"varint,100,opt,name=known_version,json=knownVersion,proto3" json:"known_version,omitempty"`
-	// Also find where fallbacks have the first of those blocks. That takes a pass over them all.
-	Fallbacks     bool `protobuf:"varint,175,opt,name=fallbacks,proto3" json:"fallbacks,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Also find where previous copies have the first of those blocks. That takes a pass over them all.
+	PreviousCopies bool `protobuf:"varint,175,opt,name=previous_copies,json=previousCopies,proto3" json:"previous_copies,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Locate) Reset() {
@@ -3895,9 +3897,9 @@ func (x *Locate) GetKnownVersion() uint64 {
 	return 0
 }
 
-func (x *Locate) GetFallbacks() bool {
+func (x *Locate) GetPreviousCopies() bool {
 	if x != nil {
-		return x.Fallbacks
+		return x.PreviousCopies
 	}
 	return false
 }
@@ -4242,8 +4244,8 @@ type ListReferences struct {
 	// The request that is to commit the transaction. If the log is at work on that already, there is nothing to find.
 	Request  *varvepb.RequestId `protobuf:"bytes,6,opt,name=request,proto3" json:"request,omitempty"`
 	FromPack *blockpb.PackId    `protobuf:"bytes,7,opt,name=from_pack,json=fromPack,proto3" json:"from_pack,omitempty"`
-	// A pack that is lost, for `fallbacks` in the answer.
-	FallbacksOf *blockpb.PackId `protobuf:"bytes,485,opt,name=fallbacks_of,json=fallbacksOf,proto3" json:"fallbacks_of,omitempty"`
+	// A pack that is lost, for `previous_copies` in the answer.
+	PreviousCopiesOf *blockpb.PackId `protobuf:"bytes,485,opt,name=previous_copies_of,json=previousCopiesOf,proto3" json:"previous_copies_of,omitempty"`
 	// Of intents, only those that this entry or a later one has written.
 	WrittenSince uint64 `protobuf:"varint,512,opt,name=written_since,json=writtenSince,proto3" json:"written_since,omitempty"`
 	// Of a transaction's files, only those that must be read in full: what a client has brought, and what takes the place of bytes that nothing else keeps.
@@ -4331,9 +4333,9 @@ func (x *ListReferences) GetFromPack() *blockpb.PackId {
 	return nil
 }
 
-func (x *ListReferences) GetFallbacksOf() *blockpb.PackId {
+func (x *ListReferences) GetPreviousCopiesOf() *blockpb.PackId {
 	if x != nil {
-		return x.FallbacksOf
+		return x.PreviousCopiesOf
 	}
 	return nil
 }
@@ -4368,8 +4370,8 @@ type References struct {
 	PagesOfAll uint64 `protobuf:"varint,9,opt,name=pages_of_all,json=pagesOfAll,proto3" json:"pages_of_all,omitempty"`
 	// Some change's source is a version or snapshot that is not there, and may yet be. Or the branch that the changes are for is not.
 	Unresolved bool `protobuf:"varint,345,opt,name=unresolved,proto3" json:"unresolved,omitempty"`
-	// The fallbacks that have blocks of the pack that was asked about.
-	Fallbacks []*blockpb.Pack `protobuf:"bytes,485,rep,name=fallbacks,proto3" json:"fallbacks,omitempty"`
+	// The previous copies that have blocks of the pack that was asked about.
+	PreviousCopies []*blockpb.Pack `protobuf:"bytes,485,rep,name=previous_copies,json=previousCopies,proto3" json:"previous_copies,omitempty"`
 	// The last entry that had made the transaction, or written a file there. It is 0 if there is none of that name.
 	Written uint64 `protobuf:"varint,520,opt,name=written,proto3" json:"written,omitempty"`
 	// Some of the changes may replace what their transaction has written, which no version keeps.
@@ -4482,9 +4484,9 @@ func (x *References) GetUnresolved() bool {
 	return false
 }
 
-func (x *References) GetFallbacks() []*blockpb.Pack {
+func (x *References) GetPreviousCopies() []*blockpb.Pack {
 	if x != nil {
-		return x.Fallbacks
+		return x.PreviousCopies
 	}
 	return nil
 }
@@ -4640,8 +4642,8 @@ type Survey struct {
 	SpareRecodable bool `protobuf:"varint,5,opt,name=spare_recodable,json=spareRecodable,proto3" json:"spare_recodable,omitempty"`
 	// Finds instead, from here on, the blocks that are weaker than the settings ask.
 	Weak *PackOffset `protobuf:"bytes,10,opt,name=weak,proto3" json:"weak,omitempty"`
-	// Finds instead, from this key on, the fallbacks.
-	Fallbacks []byte `protobuf:"bytes,145,opt,name=fallbacks,proto3,oneof" json:"fallbacks,omitempty"`
+	// Finds instead, from this key on, the previous copies.
+	PreviousCopies []byte `protobuf:"bytes,145,opt,name=previous_copies,json=previousCopies,proto3,oneof" json:"previous_copies,omitempty"`
 	// Where it will do, name only the packs that an entry has moved blocks to, and not those blocks.
 	Brief         bool `protobuf:"varint,60,opt,name=brief,proto3" json:"brief,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -4720,9 +4722,9 @@ func (x *Survey) GetWeak() *PackOffset {
 	return nil
 }
 
-func (x *Survey) GetFallbacks() []byte {
+func (x *Survey) GetPreviousCopies() []byte {
 	if x != nil {
-		return x.Fallbacks
+		return x.PreviousCopies
 	}
 	return nil
 }
@@ -4734,11 +4736,11 @@ func (x *Survey) GetBrief() bool {
 	return false
 }
 
-// Fallbacks is a page of them.
-type Fallbacks struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	Found      []*Fallbacks_Found     `protobuf:"bytes,1,rep,name=found,proto3" json:"found,omitempty"`
-	Successors []*blockpb.Pack        `protobuf:"bytes,2,rep,name=successors,proto3" json:"successors,omitempty"`
+// PreviousCopies is a page of them.
+type PreviousCopies struct {
+	state      protoimpl.MessageState  `protogen:"open.v1"`
+	Found      []*PreviousCopies_Found `protobuf:"bytes,1,rep,name=found,proto3" json:"found,omitempty"`
+	Successors []*blockpb.Pack         `protobuf:"bytes,2,rep,name=successors,proto3" json:"successors,omitempty"`
 	// Where to go on. Empty at the end.
 	Next          []byte            `protobuf:"bytes,3,opt,name=next,proto3" json:"next,omitempty"`
 	Settings      *varvepb.Settings `protobuf:"bytes,4,opt,name=settings,proto3" json:"settings,omitempty"`
@@ -4746,20 +4748,20 @@ type Fallbacks struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Fallbacks) Reset() {
-	*x = Fallbacks{}
+func (x *PreviousCopies) Reset() {
+	*x = PreviousCopies{}
 	mi := &file_namespacepb_commands_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Fallbacks) String() string {
+func (x *PreviousCopies) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Fallbacks) ProtoMessage() {}
+func (*PreviousCopies) ProtoMessage() {}
 
-func (x *Fallbacks) ProtoReflect() protoreflect.Message {
+func (x *PreviousCopies) ProtoReflect() protoreflect.Message {
 	mi := &file_namespacepb_commands_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -4771,33 +4773,33 @@ func (x *Fallbacks) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Fallbacks.ProtoReflect.Descriptor instead.
-func (*Fallbacks) Descriptor() ([]byte, []int) {
+// Deprecated: Use PreviousCopies.ProtoReflect.Descriptor instead.
+func (*PreviousCopies) Descriptor() ([]byte, []int) {
 	return file_namespacepb_commands_proto_rawDescGZIP(), []int{49}
 }
 
-func (x *Fallbacks) GetFound() []*Fallbacks_Found {
+func (x *PreviousCopies) GetFound() []*PreviousCopies_Found {
 	if x != nil {
 		return x.Found
 	}
 	return nil
 }
 
-func (x *Fallbacks) GetSuccessors() []*blockpb.Pack {
+func (x *PreviousCopies) GetSuccessors() []*blockpb.Pack {
 	if x != nil {
 		return x.Successors
 	}
 	return nil
 }
 
-func (x *Fallbacks) GetNext() []byte {
+func (x *PreviousCopies) GetNext() []byte {
 	if x != nil {
 		return x.Next
 	}
 	return nil
 }
 
-func (x *Fallbacks) GetSettings() *varvepb.Settings {
+func (x *PreviousCopies) GetSettings() *varvepb.Settings {
 	if x != nil {
 		return x.Settings
 	}
@@ -5190,7 +5192,7 @@ type Inspection struct {
 	Next []byte `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
 	// On the first page: all the namespace's needs, by rank. What is owed to new nodes may be counted too high.
 	Counts map[uint32]uint64 `protobuf:"bytes,3,rep,name=counts,proto3" json:"counts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	// Packs for which nothing is to be done until a node returns or is written off.
+	// Packs for which nothing is to be done until a node returns or is declared dead.
 	Waiting       uint64 `protobuf:"varint,4,opt,name=waiting,proto3" json:"waiting,omitempty"`
 	TroubleIndex  uint64 `protobuf:"varint,5,opt,name=trouble_index,json=troubleIndex,proto3" json:"trouble_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -5649,7 +5651,7 @@ type Census struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Every node that is down or has had an earlier incarnation, or is to be taken as down.
 	Stores []*Store `protobuf:"bytes,1,rep,name=stores,proto3" json:"stores,omitempty"`
-	// Also count the packs that have a shard on this node, and the fallbacks of living blocks that have.
+	// Also count the packs that have a shard on this node, and the previous copies of living blocks that have.
 	Holder uint32 `protobuf:"varint,3,opt,name=holder,proto3" json:"holder,omitempty"`
 	// Also count the packs that depend on stores which have crashed. `stores` then has all that ever did.
 	DoubtCrashed  bool `protobuf:"varint,4,opt,name=doubt_crashed,json=doubtCrashed,proto3" json:"doubt_crashed,omitempty"`
@@ -5721,8 +5723,8 @@ type Answer struct {
 	Found        []bool                            `protobuf:"varint,9,rep,packed,name=found,proto3" json:"found,omitempty"`
 	Transactions *varvepb.ListTransactionsResponse `protobuf:"bytes,10,opt,name=transactions,proto3" json:"transactions,omitempty"`
 	// One for each name.
-	Verdicts  []Verdict  `protobuf:"varint,11,rep,packed,name=verdicts,proto3,enum=varve.namespace.Verdict" json:"verdicts,omitempty"`
-	Fallbacks *Fallbacks `protobuf:"bytes,145,opt,name=fallbacks,proto3" json:"fallbacks,omitempty"`
+	Verdicts       []Verdict       `protobuf:"varint,11,rep,packed,name=verdicts,proto3,enum=varve.namespace.Verdict" json:"verdicts,omitempty"`
+	PreviousCopies *PreviousCopies `protobuf:"bytes,145,opt,name=previous_copies,json=previousCopies,proto3" json:"previous_copies,omitempty"`
 	// The live blocks of the packs that a Survey found, each pack's together and in order. Or those that a Find found.
 	Places []*blockpb.Place `protobuf:"bytes,12,rep,name=places,proto3" json:"places,omitempty"`
 	// The transaction that the query names is due for renewal, whatever the answer.
@@ -5870,9 +5872,9 @@ func (x *Answer) GetVerdicts() []Verdict {
 	return nil
 }
 
-func (x *Answer) GetFallbacks() *Fallbacks {
+func (x *Answer) GetPreviousCopies() *PreviousCopies {
 	if x != nil {
-		return x.Fallbacks
+		return x.PreviousCopies
 	}
 	return nil
 }
@@ -6061,7 +6063,7 @@ type Located struct {
 	Object *Object          `protobuf:"bytes,14,opt,name=object,proto3" json:"object,omitempty"`
 	Blocks []*blockpb.Block `protobuf:"bytes,15,rep,name=blocks,proto3" json:"blocks,omitempty"`
 	// If they were asked for: the other places of the first block.
-	Fallbacks []*blockpb.Place `protobuf:"bytes,175,rep,name=fallbacks,proto3" json:"fallbacks,omitempty"`
+	PreviousCopies []*blockpb.Place `protobuf:"bytes,175,rep,name=previous_copies,json=previousCopies,proto3" json:"previous_copies,omitempty"`
 	// Only for a LocateMany: why this file was not found. No other field but `at` is then set.
 	Error         *varvepb.Error `protobuf:"bytes,100,opt,name=error,proto3" json:"error,omitempty"`
 	Unchanged     bool           `protobuf:"varint,101,opt,name=unchanged,proto3" json:"unchanged,omitempty"`
@@ -6162,9 +6164,9 @@ func (x *Located) GetBlocks() []*blockpb.Block {
 	return nil
 }
 
-func (x *Located) GetFallbacks() []*blockpb.Place {
+func (x *Located) GetPreviousCopies() []*blockpb.Place {
 	if x != nil {
-		return x.Fallbacks
+		return x.PreviousCopies
 	}
 	return nil
 }
@@ -6512,7 +6514,7 @@ func (x *Review_Guard) GetShallow() bool {
 	return false
 }
 
-type Fallbacks_Found struct {
+type PreviousCopies_Found struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	// Where its blocks lay, but for those that have died.
@@ -6523,20 +6525,20 @@ type Fallbacks_Found struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Fallbacks_Found) Reset() {
-	*x = Fallbacks_Found{}
+func (x *PreviousCopies_Found) Reset() {
+	*x = PreviousCopies_Found{}
 	mi := &file_namespacepb_commands_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Fallbacks_Found) String() string {
+func (x *PreviousCopies_Found) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Fallbacks_Found) ProtoMessage() {}
+func (*PreviousCopies_Found) ProtoMessage() {}
 
-func (x *Fallbacks_Found) ProtoReflect() protoreflect.Message {
+func (x *PreviousCopies_Found) ProtoReflect() protoreflect.Message {
 	mi := &file_namespacepb_commands_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -6548,26 +6550,26 @@ func (x *Fallbacks_Found) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Fallbacks_Found.ProtoReflect.Descriptor instead.
-func (*Fallbacks_Found) Descriptor() ([]byte, []int) {
+// Deprecated: Use PreviousCopies_Found.ProtoReflect.Descriptor instead.
+func (*PreviousCopies_Found) Descriptor() ([]byte, []int) {
 	return file_namespacepb_commands_proto_rawDescGZIP(), []int{49, 0}
 }
 
-func (x *Fallbacks_Found) GetKey() []byte {
+func (x *PreviousCopies_Found) GetKey() []byte {
 	if x != nil {
 		return x.Key
 	}
 	return nil
 }
 
-func (x *Fallbacks_Found) GetPlaces() []*blockpb.Place {
+func (x *PreviousCopies_Found) GetPlaces() []*blockpb.Place {
 	if x != nil {
 		return x.Places
 	}
 	return nil
 }
 
-func (x *Fallbacks_Found) GetSuccessors() []uint32 {
+func (x *PreviousCopies_Found) GetSuccessors() []uint32 {
 	if x != nil {
 		return x.Successors
 	}
@@ -6592,7 +6594,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\rshort_of_room\x18\xc4\x01 \x01(\bR\vshortOfRoom\x12\x1b\n" +
 	"\bhalvings\x18\xc0\x02 \x01(\rR\bhalvings\x12$\n" +
 	"\rsince_format3\x18\xcf\x02 \x01(\bR\fsinceFormat3\x12$\n" +
-	"\rsince_format4\x18\xca\x04 \x01(\bR\fsinceFormat4J\x06\b\xd6\x02\x10\xd7\x02J\x06\b\x86\x03\x10\x87\x03J\x06\b\xb4\x03\x10\xb5\x03J\x06\b\xc2\x03\x10\xc3\x03J\x06\b\xe5\x03\x10\xe6\x03J\x06\b\xc9\x04\x10\xca\x04\"\xb2\r\n" +
+	"\rsince_format4\x18\xca\x04 \x01(\bR\fsinceFormat4J\x06\b\xd6\x02\x10\xd7\x02J\x06\b\x86\x03\x10\x87\x03J\x06\b\xb4\x03\x10\xb5\x03J\x06\b\xc2\x03\x10\xc3\x03J\x06\b\xe5\x03\x10\xe6\x03J\x06\b\xc9\x04\x10\xca\x04\"\xda\r\n" +
 	"\aCommand\x12-\n" +
 	"\arequest\x18\x01 \x01(\v2\x13.varve.v1.RequestIdR\arequest\x12;\n" +
 	"\falso_reserve\x18( \x01(\v2\x18.varve.namespace.ReserveR\valsoReserve\x124\n" +
@@ -6620,9 +6622,9 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x06report\x18\x12 \x01(\v2\x17.varve.namespace.ReportH\x00R\x06report\x121\n" +
 	"\x06mended\x18\x13 \x01(\v2\x17.varve.namespace.MendedH\x00R\x06mended\x124\n" +
 	"\achecked\x18\x14 \x01(\v2\x18.varve.namespace.CheckedH\x00R\achecked\x121\n" +
-	"\x06raised\x18\x1e \x01(\v2\x17.varve.namespace.RaisedH\x00R\x06raised\x125\n" +
-	"\arelieve\x18\x91\x01 \x01(\v2\x18.varve.namespace.RelieveH\x00R\arelieve\x12/\n" +
-	"\x05vouch\x18\xa5\x01 \x01(\v2\x16.varve.namespace.VouchH\x00R\x05vouch\x12?\n" +
+	"\x06raised\x18\x1e \x01(\v2\x17.varve.namespace.RaisedH\x00R\x06raised\x12H\n" +
+	"\x0erelease_copies\x18\x91\x01 \x01(\v2\x1e.varve.namespace.ReleaseCopiesH\x00R\rreleaseCopies\x12D\n" +
+	"\fverification\x18\xa5\x01 \x01(\v2\x1d.varve.namespace.VerificationH\x00R\fverification\x12?\n" +
 	"\vnote_backup\x18\xfa\x01 \x01(\v2\x1b.varve.namespace.NoteBackupH\x00R\n" +
 	"noteBackup\x121\n" +
 	"\tbegin_era\x18P \x01(\v2\x12.varve.v1.RecoveryH\x00R\bbeginEra\x12.\n" +
@@ -6700,8 +6702,8 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x06unread\x18\xa6\x01 \x01(\bR\x06unread\x12\x1c\n" +
 	"\tbranch_id\x18\xc9\x04 \x01(\x04R\bbranchId\x12)\n" +
 	"\rasked_written\x18\x88\x04 \x01(\x04H\x00R\faskedWritten\x88\x01\x01B\x10\n" +
-	"\x0e_asked_written\"q\n" +
-	"\x05Vouch\x12\x14\n" +
+	"\x0e_asked_written\"x\n" +
+	"\fVerification\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\x1f\n" +
 	"\vasked_index\x18\x02 \x01(\x04R\n" +
 	"askedIndex\x121\n" +
@@ -6727,8 +6729,8 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x06Mended\x12#\n" +
 	"\rtrouble_index\x18\x01 \x01(\x04R\ftroubleIndex\"+\n" +
 	"\x06Raised\x12!\n" +
-	"\fraised_index\x18\x01 \x01(\x04R\vraisedIndex\"\x1d\n" +
-	"\aRelieve\x12\x12\n" +
+	"\fraised_index\x18\x01 \x01(\x04R\vraisedIndex\"#\n" +
+	"\rReleaseCopies\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\"=\n" +
 	"\aChecked\x122\n" +
 	"\x06stores\x18\x01 \x03(\v2\x1a.varve.namespace.InventoryR\x06stores\"\xc6\x02\n" +
@@ -6783,14 +6785,14 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\bif_empty\x18\x01 \x01(\bR\aifEmpty\x12#\n" +
 	"\rif_no_history\x18\xae\x03 \x01(\bR\vifNoHistory\x12*\n" +
 	"\x04turn\x18\xab\x04 \x01(\v2\x15.varve.namespace.TurnR\x04turn\x12\x1c\n" +
-	"\tif_mirror\x18\x8e\x02 \x01(\bR\bifMirror\"\xcb\x06\n" +
+	"\tif_mirror\x18\x8e\x02 \x01(\bR\bifMirror\"\xd4\x06\n" +
 	"\x06Result\x12%\n" +
 	"\x05error\x18\x01 \x01(\v2\x0f.varve.v1.ErrorR\x05error\x12+\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x11.varve.v1.OutcomeR\aoutcome\x124\n" +
 	"\brefusals\x18\x03 \x03(\v2\x18.varve.namespace.RefusalR\brefusals\x12\x1b\n" +
 	"\ttoo_large\x18\x06 \x01(\bR\btooLarge\x12\x1c\n" +
-	"\tgive_back\x18\x86\x03 \x01(\bR\bgiveBack\x12\x1d\n" +
-	"\tovertaken\x18\xd9\x02 \x01(\bR\tovertaken\x127\n" +
+	"\tgive_back\x18\x86\x03 \x01(\bR\bgiveBack\x12&\n" +
+	"\x0esource_changed\x18\xd9\x02 \x01(\bR\rsourceChanged\x127\n" +
 	"\asources\x18\v \x01(\v2\x1d.varve.namespace.SourceRangesR\asources\x12\x1b\n" +
 	"\tseek_from\x18Z \x01(\tR\bseekFrom\x12\"\n" +
 	"\fseek_version\x18\xe3\x02 \x01(\x04R\vseekVersion\x12\x12\n" +
@@ -6865,12 +6867,12 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x04from\x18\x02 \x01(\fR\x04from\x12\"\n" +
 	"\flogged_after\x18\x82\x01 \x01(\x04R\vloggedAfter\x12\x1e\n" +
 	"\n" +
-	"more_nodes\x18\xaf\x01 \x03(\rR\tmoreNodes\"\x98\x01\n" +
+	"more_nodes\x18\xaf\x01 \x03(\rR\tmoreNodes\"\xa8\x01\n" +
 	"\x04Held\x12'\n" +
 	"\x05packs\x18\x01 \x03(\v2\x11.varve.block.PackR\x05packs\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\fR\x04next\x12\x18\n" +
-	"\aapplied\x18\x03 \x01(\x04R\aapplied\x129\n" +
-	"\tfallbacks\x18\xaf\x01 \x01(\v2\x1a.varve.namespace.FallbacksR\tfallbacks\"\xf0\x01\n" +
+	"\aapplied\x18\x03 \x01(\x04R\aapplied\x12I\n" +
+	"\x0fprevious_copies\x18\xaf\x01 \x01(\v2\x1f.varve.namespace.PreviousCopiesR\x0epreviousCopies\"\xfb\x01\n" +
 	"\x06Locate\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x16\n" +
@@ -6878,8 +6880,8 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\bfrom_end\x18\x04 \x01(\bR\afromEnd\x12\x12\n" +
 	"\x04etag\x18\x05 \x01(\tR\x04etag\x12/\n" +
 	"\x06detail\x18\x0f \x01(\x0e2\x17.varve.namespace.DetailR\x06detail\x12#\n" +
-	"\rknown_version\x18d \x01(\x04R\fknownVersion\x12\x1d\n" +
-	"\tfallbacks\x18\xaf\x01 \x01(\bR\tfallbacks\"X\n" +
+	"\rknown_version\x18d \x01(\x04R\fknownVersion\x12(\n" +
+	"\x0fprevious_copies\x18\xaf\x01 \x01(\bR\x0epreviousCopies\"X\n" +
 	"\n" +
 	"LocateMany\x12-\n" +
 	"\x05files\x18\x01 \x03(\v2\x17.varve.namespace.LocateR\x05files\x12\x1b\n" +
@@ -6905,7 +6907,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\n" +
 	"protection\x18\x01 \x01(\tR\n" +
 	"protection\x12*\n" +
-	"\x06blocks\x18\x02 \x03(\v2\x12.varve.block.BlockR\x06blocks\"\x80\x04\n" +
+	"\x06blocks\x18\x02 \x03(\v2\x12.varve.block.BlockR\x06blocks\"\x8b\x04\n" +
 	"\x0eListReferences\x122\n" +
 	"\x02of\x18\x01 \x01(\x0e2\".varve.namespace.ListReferences.OfR\x02of\x12 \n" +
 	"\vtransaction\x18\x02 \x01(\tR\vtransaction\x121\n" +
@@ -6914,8 +6916,8 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\n" +
 	"from_block\x18\x05 \x01(\rR\tfromBlock\x12-\n" +
 	"\arequest\x18\x06 \x01(\v2\x13.varve.v1.RequestIdR\arequest\x120\n" +
-	"\tfrom_pack\x18\a \x01(\v2\x13.varve.block.PackIdR\bfromPack\x127\n" +
-	"\ffallbacks_of\x18\xe5\x03 \x01(\v2\x13.varve.block.PackIdR\vfallbacksOf\x12$\n" +
+	"\tfrom_pack\x18\a \x01(\v2\x13.varve.block.PackIdR\bfromPack\x12B\n" +
+	"\x12previous_copies_of\x18\xe5\x03 \x01(\v2\x13.varve.block.PackIdR\x10previousCopiesOf\x12$\n" +
 	"\rwritten_since\x18\x80\x04 \x01(\x04R\fwrittenSince\x12\x19\n" +
 	"\bat_stake\x18< \x01(\bR\aatStake\"W\n" +
 	"\x02Of\x12\x0e\n" +
@@ -6926,7 +6928,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"OF_INTENTS\x10\x02\x12\x11\n" +
 	"\rOF_OVERRIDDEN\x10\x03\x12\n" +
 	"\n" +
-	"\x06OF_ALL\x10\x04\"\xf0\x03\n" +
+	"\x06OF_ALL\x10\x04\"\xfb\x03\n" +
 	"\n" +
 	"References\x12'\n" +
 	"\x05packs\x18\x01 \x03(\v2\x11.varve.block.PackR\x05packs\x12\x14\n" +
@@ -6942,8 +6944,8 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"pagesOfAll\x12\x1f\n" +
 	"\n" +
 	"unresolved\x18\xd9\x02 \x01(\bR\n" +
-	"unresolved\x120\n" +
-	"\tfallbacks\x18\xe5\x03 \x03(\v2\x11.varve.block.PackR\tfallbacks\x12\x19\n" +
+	"unresolved\x12;\n" +
+	"\x0fprevious_copies\x18\xe5\x03 \x03(\v2\x11.varve.block.PackR\x0epreviousCopies\x12\x19\n" +
 	"\awritten\x18\x88\x04 \x01(\x04R\awritten\x12\x1e\n" +
 	"\n" +
 	"overwrites\x18< \x01(\bR\n" +
@@ -6958,7 +6960,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\v_ended_from\"4\n" +
 	"\x05Judge\x12\x14\n" +
 	"\x05names\x18\x01 \x01(\fR\x05names\x12\x15\n" +
-	"\x05final\x18\x8c\x01 \x01(\bR\x05final\"\xd5\x02\n" +
+	"\x05final\x18\x8c\x01 \x01(\bR\x05final\"\xe6\x02\n" +
 	"\x06Survey\x12'\n" +
 	"\x0fdead_sixteenths\x18\x01 \x01(\rR\x0edeadSixteenths\x12\x1d\n" +
 	"\n" +
@@ -6967,13 +6969,12 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\trecodable\x18\x04 \x01(\v2\x1a.varve.namespace.RecodableR\trecodable\x12'\n" +
 	"\x0fspare_recodable\x18\x05 \x01(\bR\x0espareRecodable\x12/\n" +
 	"\x04weak\x18\n" +
-	" \x01(\v2\x1b.varve.namespace.PackOffsetR\x04weak\x12\"\n" +
-	"\tfallbacks\x18\x91\x01 \x01(\fH\x00R\tfallbacks\x88\x01\x01\x12\x14\n" +
-	"\x05brief\x18< \x01(\bR\x05briefB\f\n" +
-	"\n" +
-	"_fallbacks\"\xa1\x02\n" +
-	"\tFallbacks\x126\n" +
-	"\x05found\x18\x01 \x03(\v2 .varve.namespace.Fallbacks.FoundR\x05found\x121\n" +
+	" \x01(\v2\x1b.varve.namespace.PackOffsetR\x04weak\x12-\n" +
+	"\x0fprevious_copies\x18\x91\x01 \x01(\fH\x00R\x0epreviousCopies\x88\x01\x01\x12\x14\n" +
+	"\x05brief\x18< \x01(\bR\x05briefB\x12\n" +
+	"\x10_previous_copies\"\xab\x02\n" +
+	"\x0ePreviousCopies\x12;\n" +
+	"\x05found\x18\x01 \x03(\v2%.varve.namespace.PreviousCopies.FoundR\x05found\x121\n" +
 	"\n" +
 	"successors\x18\x02 \x03(\v2\x11.varve.block.PackR\n" +
 	"successors\x12\x12\n" +
@@ -7061,7 +7062,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x06Census\x12.\n" +
 	"\x06stores\x18\x01 \x03(\v2\x16.varve.namespace.StoreR\x06stores\x12\x16\n" +
 	"\x06holder\x18\x03 \x01(\rR\x06holder\x12#\n" +
-	"\rdoubt_crashed\x18\x04 \x01(\bR\fdoubtCrashedJ\x04\b\x02\x10\x03\"\xef\f\n" +
+	"\rdoubt_crashed\x18\x04 \x01(\bR\fdoubtCrashedJ\x04\b\x02\x10\x03\"\xff\f\n" +
 	"\x06Answer\x12%\n" +
 	"\x05error\x18\x01 \x01(\v2\x0f.varve.v1.ErrorR\x05error\x122\n" +
 	"\alocated\x18\x02 \x01(\v2\x18.varve.namespace.LocatedR\alocated\x120\n" +
@@ -7074,8 +7075,8 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x05found\x18\t \x03(\bR\x05found\x12F\n" +
 	"\ftransactions\x18\n" +
 	" \x01(\v2\".varve.v1.ListTransactionsResponseR\ftransactions\x124\n" +
-	"\bverdicts\x18\v \x03(\x0e2\x18.varve.namespace.VerdictR\bverdicts\x129\n" +
-	"\tfallbacks\x18\x91\x01 \x01(\v2\x1a.varve.namespace.FallbacksR\tfallbacks\x12*\n" +
+	"\bverdicts\x18\v \x03(\x0e2\x18.varve.namespace.VerdictR\bverdicts\x12I\n" +
+	"\x0fprevious_copies\x18\x91\x01 \x01(\v2\x1f.varve.namespace.PreviousCopiesR\x0epreviousCopies\x12*\n" +
 	"\x06places\x18\f \x03(\v2\x12.varve.block.PlaceR\x06places\x12\x14\n" +
 	"\x05renew\x18\r \x01(\bR\x05renew\x12\x16\n" +
 	"\x06branch\x18T \x01(\bR\x06branch\x12\x1d\n" +
@@ -7105,7 +7106,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\aawaited\x18\xfa\x01 \x01(\v2\x18.varve.namespace.AwaitedR\aawaited\x12+\n" +
 	"\x04feed\x18\x8e\x02 \x01(\v2\x16.varve.v1.FeedResponseR\x04feed\x120\n" +
 	"\tused_keys\x18\x80\x05 \x01(\v2\x12.varve.v1.UsedKeysR\busedKeys\x125\n" +
-	"\breviewed\x18( \x01(\v2\x19.varve.namespace.ReviewedR\breviewedJ\x04\bZ\x10[\"\xad\x03\n" +
+	"\breviewed\x18( \x01(\v2\x19.varve.namespace.ReviewedR\breviewedJ\x04\bZ\x10[\"\xb8\x03\n" +
 	"\aLocated\x12\"\n" +
 	"\x04file\x18\x01 \x01(\v2\x0e.varve.v1.FileR\x04file\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x04R\x02at\x12\x16\n" +
@@ -7115,8 +7116,8 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\rplaces_offset\x18\x06 \x01(\x04R\fplacesOffset\x12\x18\n" +
 	"\aexpires\x18\a \x01(\bR\aexpires\x12/\n" +
 	"\x06object\x18\x0e \x01(\v2\x17.varve.namespace.ObjectR\x06object\x12*\n" +
-	"\x06blocks\x18\x0f \x03(\v2\x12.varve.block.BlockR\x06blocks\x121\n" +
-	"\tfallbacks\x18\xaf\x01 \x03(\v2\x12.varve.block.PlaceR\tfallbacks\x12%\n" +
+	"\x06blocks\x18\x0f \x03(\v2\x12.varve.block.BlockR\x06blocks\x12<\n" +
+	"\x0fprevious_copies\x18\xaf\x01 \x03(\v2\x12.varve.block.PlaceR\x0epreviousCopies\x12%\n" +
 	"\x05error\x18d \x01(\v2\x0f.varve.v1.ErrorR\x05error\x12\x1c\n" +
 	"\tunchanged\x18e \x01(\bR\tunchanged\"\xd7\x05\n" +
 	"\aCounted\x12\x1a\n" +
@@ -7180,7 +7181,7 @@ var file_namespacepb_commands_proto_goTypes = []any{
 	(*Import)(nil),                           // 6: varve.namespace.Import
 	(*Begin)(nil),                            // 7: varve.namespace.Begin
 	(*CommitTransaction)(nil),                // 8: varve.namespace.CommitTransaction
-	(*Vouch)(nil),                            // 9: varve.namespace.Vouch
+	(*Verification)(nil),                     // 9: varve.namespace.Verification
 	(*Renew)(nil),                            // 10: varve.namespace.Renew
 	(*Abort)(nil),                            // 11: varve.namespace.Abort
 	(*Advance)(nil),                          // 12: varve.namespace.Advance
@@ -7190,7 +7191,7 @@ var file_namespacepb_commands_proto_goTypes = []any{
 	(*Report)(nil),                           // 16: varve.namespace.Report
 	(*Mended)(nil),                           // 17: varve.namespace.Mended
 	(*Raised)(nil),                           // 18: varve.namespace.Raised
-	(*Relieve)(nil),                          // 19: varve.namespace.Relieve
+	(*ReleaseCopies)(nil),                    // 19: varve.namespace.ReleaseCopies
 	(*Checked)(nil),                          // 20: varve.namespace.Checked
 	(*Change)(nil),                           // 21: varve.namespace.Change
 	(*Settle)(nil),                           // 22: varve.namespace.Settle
@@ -7222,7 +7223,7 @@ var file_namespacepb_commands_proto_goTypes = []any{
 	(*ListTransactions)(nil),                 // 48: varve.namespace.ListTransactions
 	(*Judge)(nil),                            // 49: varve.namespace.Judge
 	(*Survey)(nil),                           // 50: varve.namespace.Survey
-	(*Fallbacks)(nil),                        // 51: varve.namespace.Fallbacks
+	(*PreviousCopies)(nil),                   // 51: varve.namespace.PreviousCopies
 	(*PackOffset)(nil),                       // 52: varve.namespace.PackOffset
 	(*Weak)(nil),                             // 53: varve.namespace.Weak
 	(*Recodable)(nil),                        // 54: varve.namespace.Recodable
@@ -7241,7 +7242,7 @@ var file_namespacepb_commands_proto_goTypes = []any{
 	(*Counted)(nil),                          // 67: varve.namespace.Counted
 	(*FindCall)(nil),                         // 68: varve.namespace.FindCall
 	(*Review_Guard)(nil),                     // 69: varve.namespace.Review.Guard
-	(*Fallbacks_Found)(nil),                  // 70: varve.namespace.Fallbacks.Found
+	(*PreviousCopies_Found)(nil),             // 70: varve.namespace.PreviousCopies.Found
 	nil,                                      // 71: varve.namespace.Inspection.CountsEntry
 	nil,                                      // 72: varve.namespace.TakeInventory.CheckedEntry
 	(*varvepb.Settings)(nil),                 // 73: varve.v1.Settings
@@ -7316,8 +7317,8 @@ var file_namespacepb_commands_proto_depIdxs = []int32{
 	17,  // 23: varve.namespace.Command.mended:type_name -> varve.namespace.Mended
 	20,  // 24: varve.namespace.Command.checked:type_name -> varve.namespace.Checked
 	18,  // 25: varve.namespace.Command.raised:type_name -> varve.namespace.Raised
-	19,  // 26: varve.namespace.Command.relieve:type_name -> varve.namespace.Relieve
-	9,   // 27: varve.namespace.Command.vouch:type_name -> varve.namespace.Vouch
+	19,  // 26: varve.namespace.Command.release_copies:type_name -> varve.namespace.ReleaseCopies
+	9,   // 27: varve.namespace.Command.verification:type_name -> varve.namespace.Verification
 	23,  // 28: varve.namespace.Command.note_backup:type_name -> varve.namespace.NoteBackup
 	75,  // 29: varve.namespace.Command.begin_era:type_name -> varve.v1.Recovery
 	76,  // 30: varve.namespace.Command.fence:type_name -> varve.namespace.Turn
@@ -7336,7 +7337,7 @@ var file_namespacepb_commands_proto_depIdxs = []int32{
 	76,  // 43: varve.namespace.Begin.turn:type_name -> varve.namespace.Turn
 	78,  // 44: varve.namespace.CommitTransaction.options:type_name -> varve.v1.CommitOptions
 	79,  // 45: varve.namespace.CommitTransaction.unconfirmed:type_name -> varve.v1.Error
-	79,  // 46: varve.namespace.Vouch.unconfirmed:type_name -> varve.v1.Error
+	79,  // 46: varve.namespace.Verification.unconfirmed:type_name -> varve.v1.Error
 	77,  // 47: varve.namespace.Swap.packs:type_name -> varve.block.Pack
 	84,  // 48: varve.namespace.Swap.from:type_name -> varve.block.PackId
 	15,  // 49: varve.namespace.Repair.replacements:type_name -> varve.namespace.Replacement
@@ -7391,7 +7392,7 @@ var file_namespacepb_commands_proto_depIdxs = []int32{
 	102, // 98: varve.namespace.Reviewed.contested:type_name -> varve.v1.Contested
 	35,  // 99: varve.namespace.Reviewed.next:type_name -> varve.namespace.Review
 	77,  // 100: varve.namespace.Held.packs:type_name -> varve.block.Pack
-	51,  // 101: varve.namespace.Held.fallbacks:type_name -> varve.namespace.Fallbacks
+	51,  // 101: varve.namespace.Held.previous_copies:type_name -> varve.namespace.PreviousCopies
 	103, // 102: varve.namespace.Locate.detail:type_name -> varve.namespace.Detail
 	40,  // 103: varve.namespace.LocateMany.files:type_name -> varve.namespace.Locate
 	87,  // 104: varve.namespace.Find.blocks:type_name -> varve.block.Block
@@ -7399,17 +7400,17 @@ var file_namespacepb_commands_proto_depIdxs = []int32{
 	21,  // 106: varve.namespace.ListReferences.changes:type_name -> varve.namespace.Change
 	74,  // 107: varve.namespace.ListReferences.request:type_name -> varve.v1.RequestId
 	84,  // 108: varve.namespace.ListReferences.from_pack:type_name -> varve.block.PackId
-	84,  // 109: varve.namespace.ListReferences.fallbacks_of:type_name -> varve.block.PackId
+	84,  // 109: varve.namespace.ListReferences.previous_copies_of:type_name -> varve.block.PackId
 	77,  // 110: varve.namespace.References.packs:type_name -> varve.block.Pack
 	21,  // 111: varve.namespace.References.jobs:type_name -> varve.namespace.Change
 	84,  // 112: varve.namespace.References.from_pack:type_name -> varve.block.PackId
-	77,  // 113: varve.namespace.References.fallbacks:type_name -> varve.block.Pack
+	77,  // 113: varve.namespace.References.previous_copies:type_name -> varve.block.Pack
 	84,  // 114: varve.namespace.Survey.skip:type_name -> varve.block.PackId
 	54,  // 115: varve.namespace.Survey.recodable:type_name -> varve.namespace.Recodable
 	52,  // 116: varve.namespace.Survey.weak:type_name -> varve.namespace.PackOffset
-	70,  // 117: varve.namespace.Fallbacks.found:type_name -> varve.namespace.Fallbacks.Found
-	77,  // 118: varve.namespace.Fallbacks.successors:type_name -> varve.block.Pack
-	73,  // 119: varve.namespace.Fallbacks.settings:type_name -> varve.v1.Settings
+	70,  // 117: varve.namespace.PreviousCopies.found:type_name -> varve.namespace.PreviousCopies.Found
+	77,  // 118: varve.namespace.PreviousCopies.successors:type_name -> varve.block.Pack
+	73,  // 119: varve.namespace.PreviousCopies.settings:type_name -> varve.v1.Settings
 	84,  // 120: varve.namespace.PackOffset.pack:type_name -> varve.block.PackId
 	94,  // 121: varve.namespace.Weak.schemes:type_name -> varve.v1.Scheme
 	52,  // 122: varve.namespace.Weak.next:type_name -> varve.namespace.PackOffset
@@ -7433,7 +7434,7 @@ var file_namespacepb_commands_proto_depIdxs = []int32{
 	108, // 140: varve.namespace.Answer.diff:type_name -> varve.v1.DiffResponse
 	109, // 141: varve.namespace.Answer.transactions:type_name -> varve.v1.ListTransactionsResponse
 	0,   // 142: varve.namespace.Answer.verdicts:type_name -> varve.namespace.Verdict
-	51,  // 143: varve.namespace.Answer.fallbacks:type_name -> varve.namespace.Fallbacks
+	51,  // 143: varve.namespace.Answer.previous_copies:type_name -> varve.namespace.PreviousCopies
 	110, // 144: varve.namespace.Answer.places:type_name -> varve.block.Place
 	57,  // 145: varve.namespace.Answer.inspection:type_name -> varve.namespace.Inspection
 	61,  // 146: varve.namespace.Answer.inventories:type_name -> varve.namespace.Inventories
@@ -7453,13 +7454,13 @@ var file_namespacepb_commands_proto_depIdxs = []int32{
 	110, // 160: varve.namespace.Located.places:type_name -> varve.block.Place
 	88,  // 161: varve.namespace.Located.object:type_name -> varve.namespace.Object
 	87,  // 162: varve.namespace.Located.blocks:type_name -> varve.block.Block
-	110, // 163: varve.namespace.Located.fallbacks:type_name -> varve.block.Place
+	110, // 163: varve.namespace.Located.previous_copies:type_name -> varve.block.Place
 	79,  // 164: varve.namespace.Located.error:type_name -> varve.v1.Error
 	94,  // 165: varve.namespace.Counted.held_widest:type_name -> varve.v1.Scheme
 	73,  // 166: varve.namespace.Counted.settings:type_name -> varve.v1.Settings
 	94,  // 167: varve.namespace.Counted.schemes:type_name -> varve.v1.Scheme
 	80,  // 168: varve.namespace.FindCall.attempt:type_name -> varve.namespace.Attempt
-	110, // 169: varve.namespace.Fallbacks.Found.places:type_name -> varve.block.Place
+	110, // 169: varve.namespace.PreviousCopies.Found.places:type_name -> varve.block.Place
 	170, // [170:170] is the sub-list for method output_type
 	170, // [170:170] is the sub-list for method input_type
 	170, // [170:170] is the sub-list for extension type_name
@@ -7496,8 +7497,8 @@ func file_namespacepb_commands_proto_init() {
 		(*Command_Mended)(nil),
 		(*Command_Checked)(nil),
 		(*Command_Raised)(nil),
-		(*Command_Relieve)(nil),
-		(*Command_Vouch)(nil),
+		(*Command_ReleaseCopies)(nil),
+		(*Command_Verification)(nil),
 		(*Command_NoteBackup)(nil),
 		(*Command_BeginEra)(nil),
 		(*Command_Fence)(nil),

@@ -296,21 +296,21 @@ func (m *Command_Raised) CloneVT() isCommand_Op {
 	return r
 }
 
-func (m *Command_Relieve) CloneVT() isCommand_Op {
+func (m *Command_ReleaseCopies) CloneVT() isCommand_Op {
 	if m == nil {
-		return (*Command_Relieve)(nil)
+		return (*Command_ReleaseCopies)(nil)
 	}
-	r := new(Command_Relieve)
-	r.Relieve = m.Relieve.CloneVT()
+	r := new(Command_ReleaseCopies)
+	r.ReleaseCopies = m.ReleaseCopies.CloneVT()
 	return r
 }
 
-func (m *Command_Vouch) CloneVT() isCommand_Op {
+func (m *Command_Verification) CloneVT() isCommand_Op {
 	if m == nil {
-		return (*Command_Vouch)(nil)
+		return (*Command_Verification)(nil)
 	}
-	r := new(Command_Vouch)
-	r.Vouch = m.Vouch.CloneVT()
+	r := new(Command_Verification)
+	r.Verification = m.Verification.CloneVT()
 	return r
 }
 
@@ -586,11 +586,11 @@ func (m *CommitTransaction) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *Vouch) CloneVT() *Vouch {
+func (m *Verification) CloneVT() *Verification {
 	if m == nil {
-		return (*Vouch)(nil)
+		return (*Verification)(nil)
 	}
-	r := new(Vouch)
+	r := new(Verification)
 	r.Lease = m.Lease
 	r.AskedIndex = m.AskedIndex
 	if rhs := m.Unconfirmed; rhs != nil {
@@ -607,7 +607,7 @@ func (m *Vouch) CloneVT() *Vouch {
 	return r
 }
 
-func (m *Vouch) CloneMessageVT() proto.Message {
+func (m *Verification) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -824,11 +824,11 @@ func (m *Raised) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *Relieve) CloneVT() *Relieve {
+func (m *ReleaseCopies) CloneVT() *ReleaseCopies {
 	if m == nil {
-		return (*Relieve)(nil)
+		return (*ReleaseCopies)(nil)
 	}
-	r := new(Relieve)
+	r := new(ReleaseCopies)
 	if rhs := m.Keys; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -845,7 +845,7 @@ func (m *Relieve) CloneVT() *Relieve {
 	return r
 }
 
-func (m *Relieve) CloneMessageVT() proto.Message {
+func (m *ReleaseCopies) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -1108,7 +1108,7 @@ func (m *Result) CloneVT() *Result {
 	r := new(Result)
 	r.TooLarge = m.TooLarge
 	r.GiveBack = m.GiveBack
-	r.Overtaken = m.Overtaken
+	r.SourceChanged = m.SourceChanged
 	r.Sources = m.Sources.CloneVT()
 	r.SeekFrom = m.SeekFrom
 	r.SeekVersion = m.SeekVersion
@@ -1621,7 +1621,7 @@ func (m *Held) CloneVT() *Held {
 	}
 	r := new(Held)
 	r.Applied = m.Applied
-	r.Fallbacks = m.Fallbacks.CloneVT()
+	r.PreviousCopies = m.PreviousCopies.CloneVT()
 	if rhs := m.Packs; rhs != nil {
 		tmpContainer := make([]*blockpb.Pack, len(rhs))
 		for k, v := range rhs {
@@ -1661,7 +1661,7 @@ func (m *Locate) CloneVT() *Locate {
 	r.Etag = m.Etag
 	r.Detail = m.Detail
 	r.KnownVersion = m.KnownVersion
-	r.Fallbacks = m.Fallbacks
+	r.PreviousCopies = m.PreviousCopies
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1835,11 +1835,11 @@ func (m *ListReferences) CloneVT() *ListReferences {
 			r.FromPack = proto.Clone(rhs).(*blockpb.PackId)
 		}
 	}
-	if rhs := m.FallbacksOf; rhs != nil {
+	if rhs := m.PreviousCopiesOf; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *blockpb.PackId }); ok {
-			r.FallbacksOf = vtpb.CloneVT()
+			r.PreviousCopiesOf = vtpb.CloneVT()
 		} else {
-			r.FallbacksOf = proto.Clone(rhs).(*blockpb.PackId)
+			r.PreviousCopiesOf = proto.Clone(rhs).(*blockpb.PackId)
 		}
 	}
 	if len(m.unknownFields) > 0 {
@@ -1897,7 +1897,7 @@ func (m *References) CloneVT() *References {
 			r.FromPack = proto.Clone(rhs).(*blockpb.PackId)
 		}
 	}
-	if rhs := m.Fallbacks; rhs != nil {
+	if rhs := m.PreviousCopies; rhs != nil {
 		tmpContainer := make([]*blockpb.Pack, len(rhs))
 		for k, v := range rhs {
 			if vtpb, ok := interface{}(v).(interface{ CloneVT() *blockpb.Pack }); ok {
@@ -1906,7 +1906,7 @@ func (m *References) CloneVT() *References {
 				tmpContainer[k] = proto.Clone(v).(*blockpb.Pack)
 			}
 		}
-		r.Fallbacks = tmpContainer
+		r.PreviousCopies = tmpContainer
 	}
 	if rhs := m.Ranges; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
@@ -1989,10 +1989,10 @@ func (m *Survey) CloneVT() *Survey {
 		}
 		r.Skip = tmpContainer
 	}
-	if rhs := m.Fallbacks; rhs != nil {
+	if rhs := m.PreviousCopies; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
-		r.Fallbacks = tmpBytes
+		r.PreviousCopies = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -2005,11 +2005,11 @@ func (m *Survey) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *Fallbacks_Found) CloneVT() *Fallbacks_Found {
+func (m *PreviousCopies_Found) CloneVT() *PreviousCopies_Found {
 	if m == nil {
-		return (*Fallbacks_Found)(nil)
+		return (*PreviousCopies_Found)(nil)
 	}
-	r := new(Fallbacks_Found)
+	r := new(PreviousCopies_Found)
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2038,17 +2038,17 @@ func (m *Fallbacks_Found) CloneVT() *Fallbacks_Found {
 	return r
 }
 
-func (m *Fallbacks_Found) CloneMessageVT() proto.Message {
+func (m *PreviousCopies_Found) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *Fallbacks) CloneVT() *Fallbacks {
+func (m *PreviousCopies) CloneVT() *PreviousCopies {
 	if m == nil {
-		return (*Fallbacks)(nil)
+		return (*PreviousCopies)(nil)
 	}
-	r := new(Fallbacks)
+	r := new(PreviousCopies)
 	if rhs := m.Found; rhs != nil {
-		tmpContainer := make([]*Fallbacks_Found, len(rhs))
+		tmpContainer := make([]*PreviousCopies_Found, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
@@ -2084,7 +2084,7 @@ func (m *Fallbacks) CloneVT() *Fallbacks {
 	return r
 }
 
-func (m *Fallbacks) CloneMessageVT() proto.Message {
+func (m *PreviousCopies) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -2461,7 +2461,7 @@ func (m *Answer) CloneVT() *Answer {
 	r := new(Answer)
 	r.Located = m.Located.CloneVT()
 	r.Counted = m.Counted.CloneVT()
-	r.Fallbacks = m.Fallbacks.CloneVT()
+	r.PreviousCopies = m.PreviousCopies.CloneVT()
 	r.Renew = m.Renew
 	r.Branch = m.Branch
 	r.Withdrawn = m.Withdrawn
@@ -2645,7 +2645,7 @@ func (m *Located) CloneVT() *Located {
 		}
 		r.Blocks = tmpContainer
 	}
-	if rhs := m.Fallbacks; rhs != nil {
+	if rhs := m.PreviousCopies; rhs != nil {
 		tmpContainer := make([]*blockpb.Place, len(rhs))
 		for k, v := range rhs {
 			if vtpb, ok := interface{}(v).(interface{ CloneVT() *blockpb.Place }); ok {
@@ -2654,7 +2654,7 @@ func (m *Located) CloneVT() *Located {
 				tmpContainer[k] = proto.Clone(v).(*blockpb.Place)
 			}
 		}
-		r.Fallbacks = tmpContainer
+		r.PreviousCopies = tmpContainer
 	}
 	if rhs := m.Error; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *varvepb.Error }); ok {
@@ -3469,15 +3469,15 @@ func (m *Command_BeginEra) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
-func (m *Command_Relieve) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Command_ReleaseCopies) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Command_Relieve) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Command_ReleaseCopies) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
-	if m.Relieve != nil {
-		size, err := m.Relieve.MarshalToSizedBufferVT(dAtA[:i])
+	if m.ReleaseCopies != nil {
+		size, err := m.ReleaseCopies.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -3490,15 +3490,15 @@ func (m *Command_Relieve) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
-func (m *Command_Vouch) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Command_Verification) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Command_Vouch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Command_Verification) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
-	if m.Vouch != nil {
-		size, err := m.Vouch.MarshalToSizedBufferVT(dAtA[:i])
+	if m.Verification != nil {
+		size, err := m.Verification.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -4277,7 +4277,7 @@ func (m *CommitTransaction) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Vouch) MarshalVT() (dAtA []byte, err error) {
+func (m *Verification) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -4290,12 +4290,12 @@ func (m *Vouch) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Vouch) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Verification) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Vouch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Verification) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -4819,7 +4819,7 @@ func (m *Raised) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Relieve) MarshalVT() (dAtA []byte, err error) {
+func (m *ReleaseCopies) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -4832,12 +4832,12 @@ func (m *Relieve) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Relieve) MarshalToVT(dAtA []byte) (int, error) {
+func (m *ReleaseCopies) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Relieve) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *ReleaseCopies) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -5599,9 +5599,9 @@ func (m *Result) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x98
 	}
-	if m.Overtaken {
+	if m.SourceChanged {
 		i--
-		if m.Overtaken {
+		if m.SourceChanged {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -6897,8 +6897,8 @@ func (m *Held) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Fallbacks != nil {
-		size, err := m.Fallbacks.MarshalToSizedBufferVT(dAtA[:i])
+	if m.PreviousCopies != nil {
+		size, err := m.PreviousCopies.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -6978,9 +6978,9 @@ func (m *Locate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Fallbacks {
+	if m.PreviousCopies {
 		i--
-		if m.Fallbacks {
+		if m.PreviousCopies {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -7409,8 +7409,8 @@ func (m *ListReferences) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x80
 	}
-	if m.FallbacksOf != nil {
-		if vtmsg, ok := interface{}(m.FallbacksOf).(interface {
+	if m.PreviousCopiesOf != nil {
+		if vtmsg, ok := interface{}(m.PreviousCopiesOf).(interface {
 			MarshalToSizedBufferVT([]byte) (int, error)
 		}); ok {
 			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
@@ -7420,7 +7420,7 @@ func (m *ListReferences) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i -= size
 			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		} else {
-			encoded, err := proto.Marshal(m.FallbacksOf)
+			encoded, err := proto.Marshal(m.PreviousCopiesOf)
 			if err != nil {
 				return 0, err
 			}
@@ -7565,9 +7565,9 @@ func (m *References) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
-	if len(m.Fallbacks) > 0 {
-		for iNdEx := len(m.Fallbacks) - 1; iNdEx >= 0; iNdEx-- {
-			if vtmsg, ok := interface{}(m.Fallbacks[iNdEx]).(interface {
+	if len(m.PreviousCopies) > 0 {
+		for iNdEx := len(m.PreviousCopies) - 1; iNdEx >= 0; iNdEx-- {
+			if vtmsg, ok := interface{}(m.PreviousCopies[iNdEx]).(interface {
 				MarshalToSizedBufferVT([]byte) (int, error)
 			}); ok {
 				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
@@ -7577,7 +7577,7 @@ func (m *References) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 				i -= size
 				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 			} else {
-				encoded, err := proto.Marshal(m.Fallbacks[iNdEx])
+				encoded, err := proto.Marshal(m.PreviousCopies[iNdEx])
 				if err != nil {
 					return 0, err
 				}
@@ -7876,10 +7876,10 @@ func (m *Survey) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Fallbacks != nil {
-		i -= len(m.Fallbacks)
-		copy(dAtA[i:], m.Fallbacks)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Fallbacks)))
+	if m.PreviousCopies != nil {
+		i -= len(m.PreviousCopies)
+		copy(dAtA[i:], m.PreviousCopies)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PreviousCopies)))
 		i--
 		dAtA[i] = 0x9
 		i--
@@ -7964,7 +7964,7 @@ func (m *Survey) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Fallbacks_Found) MarshalVT() (dAtA []byte, err error) {
+func (m *PreviousCopies_Found) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -7977,12 +7977,12 @@ func (m *Fallbacks_Found) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Fallbacks_Found) MarshalToVT(dAtA []byte) (int, error) {
+func (m *PreviousCopies_Found) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Fallbacks_Found) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *PreviousCopies_Found) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -8048,7 +8048,7 @@ func (m *Fallbacks_Found) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Fallbacks) MarshalVT() (dAtA []byte, err error) {
+func (m *PreviousCopies) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -8061,12 +8061,12 @@ func (m *Fallbacks) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Fallbacks) MarshalToVT(dAtA []byte) (int, error) {
+func (m *PreviousCopies) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Fallbacks) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *PreviousCopies) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -9226,8 +9226,8 @@ func (m *Answer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf8
 	}
-	if m.Fallbacks != nil {
-		size, err := m.Fallbacks.MarshalToSizedBufferVT(dAtA[:i])
+	if m.PreviousCopies != nil {
+		size, err := m.PreviousCopies.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -9689,9 +9689,9 @@ func (m *Located) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.Fallbacks) > 0 {
-		for iNdEx := len(m.Fallbacks) - 1; iNdEx >= 0; iNdEx-- {
-			if vtmsg, ok := interface{}(m.Fallbacks[iNdEx]).(interface {
+	if len(m.PreviousCopies) > 0 {
+		for iNdEx := len(m.PreviousCopies) - 1; iNdEx >= 0; iNdEx-- {
+			if vtmsg, ok := interface{}(m.PreviousCopies[iNdEx]).(interface {
 				MarshalToSizedBufferVT([]byte) (int, error)
 			}); ok {
 				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
@@ -9701,7 +9701,7 @@ func (m *Located) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 				i -= size
 				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 			} else {
-				encoded, err := proto.Marshal(m.Fallbacks[iNdEx])
+				encoded, err := proto.Marshal(m.PreviousCopies[iNdEx])
 				if err != nil {
 					return 0, err
 				}
@@ -10515,26 +10515,26 @@ func (m *Command_BeginEra) SizeVT() (n int) {
 	}
 	return n
 }
-func (m *Command_Relieve) SizeVT() (n int) {
+func (m *Command_ReleaseCopies) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if m.Relieve != nil {
-		l = m.Relieve.SizeVT()
+	if m.ReleaseCopies != nil {
+		l = m.ReleaseCopies.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
 }
-func (m *Command_Vouch) SizeVT() (n int) {
+func (m *Command_Verification) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if m.Vouch != nil {
-		l = m.Vouch.SizeVT()
+	if m.Verification != nil {
+		l = m.Verification.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -10858,7 +10858,7 @@ func (m *CommitTransaction) SizeVT() (n int) {
 	return n
 }
 
-func (m *Vouch) SizeVT() (n int) {
+func (m *Verification) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -11062,7 +11062,7 @@ func (m *Raised) SizeVT() (n int) {
 	return n
 }
 
-func (m *Relieve) SizeVT() (n int) {
+func (m *ReleaseCopies) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -11428,7 +11428,7 @@ func (m *Result) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Overtaken {
+	if m.SourceChanged {
 		n += 3
 	}
 	if m.SeekVersion != 0 {
@@ -11969,8 +11969,8 @@ func (m *Held) SizeVT() (n int) {
 	if m.Applied != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Applied))
 	}
-	if m.Fallbacks != nil {
-		l = m.Fallbacks.SizeVT()
+	if m.PreviousCopies != nil {
+		l = m.PreviousCopies.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -12006,7 +12006,7 @@ func (m *Locate) SizeVT() (n int) {
 	if m.KnownVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.KnownVersion))
 	}
-	if m.Fallbacks {
+	if m.PreviousCopies {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -12192,13 +12192,13 @@ func (m *ListReferences) SizeVT() (n int) {
 	if m.AtStake {
 		n += 3
 	}
-	if m.FallbacksOf != nil {
-		if size, ok := interface{}(m.FallbacksOf).(interface {
+	if m.PreviousCopiesOf != nil {
+		if size, ok := interface{}(m.PreviousCopiesOf).(interface {
 			SizeVT() int
 		}); ok {
 			l = size.SizeVT()
 		} else {
-			l = proto.Size(m.FallbacksOf)
+			l = proto.Size(m.PreviousCopiesOf)
 		}
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -12281,8 +12281,8 @@ func (m *References) SizeVT() (n int) {
 	if m.Unresolved {
 		n += 3
 	}
-	if len(m.Fallbacks) > 0 {
-		for _, e := range m.Fallbacks {
+	if len(m.PreviousCopies) > 0 {
+		for _, e := range m.PreviousCopies {
 			if size, ok := interface{}(e).(interface {
 				SizeVT() int
 			}); ok {
@@ -12372,15 +12372,15 @@ func (m *Survey) SizeVT() (n int) {
 	if m.Brief {
 		n += 3
 	}
-	if m.Fallbacks != nil {
-		l = len(m.Fallbacks)
+	if m.PreviousCopies != nil {
+		l = len(m.PreviousCopies)
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
 }
 
-func (m *Fallbacks_Found) SizeVT() (n int) {
+func (m *PreviousCopies_Found) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -12413,7 +12413,7 @@ func (m *Fallbacks_Found) SizeVT() (n int) {
 	return n
 }
 
-func (m *Fallbacks) SizeVT() (n int) {
+func (m *PreviousCopies) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -12989,8 +12989,8 @@ func (m *Answer) SizeVT() (n int) {
 	if len(m.VouchedAmong) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.VouchedAmong)*8)) + len(m.VouchedAmong)*8
 	}
-	if m.Fallbacks != nil {
-		l = m.Fallbacks.SizeVT()
+	if m.PreviousCopies != nil {
+		l = m.PreviousCopies.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.ProvedAt != 0 {
@@ -13109,8 +13109,8 @@ func (m *Located) SizeVT() (n int) {
 	if m.Unchanged {
 		n += 3
 	}
-	if len(m.Fallbacks) > 0 {
-		for _, e := range m.Fallbacks {
+	if len(m.PreviousCopies) > 0 {
+		for _, e := range m.PreviousCopies {
 			if size, ok := interface{}(e).(interface {
 				SizeVT() int
 			}); ok {
@@ -14635,7 +14635,7 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 145:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Relieve", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ReleaseCopies", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -14662,21 +14662,21 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Op.(*Command_Relieve); ok {
-				if err := oneof.Relieve.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if oneof, ok := m.Op.(*Command_ReleaseCopies); ok {
+				if err := oneof.ReleaseCopies.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				v := &Relieve{}
+				v := &ReleaseCopies{}
 				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
-				m.Op = &Command_Relieve{Relieve: v}
+				m.Op = &Command_ReleaseCopies{ReleaseCopies: v}
 			}
 			iNdEx = postIndex
 		case 165:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Vouch", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Verification", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -14703,16 +14703,16 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Op.(*Command_Vouch); ok {
-				if err := oneof.Vouch.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if oneof, ok := m.Op.(*Command_Verification); ok {
+				if err := oneof.Verification.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				v := &Vouch{}
+				v := &Verification{}
 				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
-				m.Op = &Command_Vouch{Vouch: v}
+				m.Op = &Command_Verification{Verification: v}
 			}
 			iNdEx = postIndex
 		case 250:
@@ -16587,7 +16587,7 @@ func (m *CommitTransaction) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Vouch) UnmarshalVT(dAtA []byte) error {
+func (m *Verification) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -16610,10 +16610,10 @@ func (m *Vouch) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Vouch: wiretype end group for non-group")
+			return fmt.Errorf("proto: Verification: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Vouch: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: Verification: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -17600,7 +17600,7 @@ func (m *Raised) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Relieve) UnmarshalVT(dAtA []byte) error {
+func (m *ReleaseCopies) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -17623,10 +17623,10 @@ func (m *Relieve) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Relieve: wiretype end group for non-group")
+			return fmt.Errorf("proto: ReleaseCopies: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Relieve: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: ReleaseCopies: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -19825,7 +19825,7 @@ func (m *Result) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 345:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Overtaken", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field SourceChanged", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -19842,7 +19842,7 @@ func (m *Result) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.Overtaken = bool(v != 0)
+			m.SourceChanged = bool(v != 0)
 		case 355:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SeekVersion", wireType)
@@ -22196,7 +22196,7 @@ func (m *Held) UnmarshalVT(dAtA []byte) error {
 			}
 		case 175:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Fallbacks", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field PreviousCopies", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -22223,10 +22223,10 @@ func (m *Held) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Fallbacks == nil {
-				m.Fallbacks = &Fallbacks{}
+			if m.PreviousCopies == nil {
+				m.PreviousCopies = &PreviousCopies{}
 			}
-			if err := m.Fallbacks.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.PreviousCopies.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -22443,7 +22443,7 @@ func (m *Locate) UnmarshalVT(dAtA []byte) error {
 			}
 		case 175:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Fallbacks", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field PreviousCopies", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -22460,7 +22460,7 @@ func (m *Locate) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.Fallbacks = bool(v != 0)
+			m.PreviousCopies = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -23561,7 +23561,7 @@ func (m *ListReferences) UnmarshalVT(dAtA []byte) error {
 			m.AtStake = bool(v != 0)
 		case 485:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FallbacksOf", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field PreviousCopiesOf", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -23588,17 +23588,17 @@ func (m *ListReferences) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.FallbacksOf == nil {
-				m.FallbacksOf = &blockpb.PackId{}
+			if m.PreviousCopiesOf == nil {
+				m.PreviousCopiesOf = &blockpb.PackId{}
 			}
-			if unmarshal, ok := interface{}(m.FallbacksOf).(interface {
+			if unmarshal, ok := interface{}(m.PreviousCopiesOf).(interface {
 				UnmarshalVT([]byte) error
 			}); ok {
 				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.FallbacksOf); err != nil {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.PreviousCopiesOf); err != nil {
 					return err
 				}
 			}
@@ -24071,7 +24071,7 @@ func (m *References) UnmarshalVT(dAtA []byte) error {
 			m.Unresolved = bool(v != 0)
 		case 485:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Fallbacks", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field PreviousCopies", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -24098,15 +24098,15 @@ func (m *References) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Fallbacks = append(m.Fallbacks, &blockpb.Pack{})
-			if unmarshal, ok := interface{}(m.Fallbacks[len(m.Fallbacks)-1]).(interface {
+			m.PreviousCopies = append(m.PreviousCopies, &blockpb.Pack{})
+			if unmarshal, ok := interface{}(m.PreviousCopies[len(m.PreviousCopies)-1]).(interface {
 				UnmarshalVT([]byte) error
 			}); ok {
 				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Fallbacks[len(m.Fallbacks)-1]); err != nil {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.PreviousCopies[len(m.PreviousCopies)-1]); err != nil {
 					return err
 				}
 			}
@@ -24584,7 +24584,7 @@ func (m *Survey) UnmarshalVT(dAtA []byte) error {
 			m.Brief = bool(v != 0)
 		case 145:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Fallbacks", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field PreviousCopies", wireType)
 			}
 			var byteLen int
 			for shift := uint(0); ; shift += 7 {
@@ -24611,9 +24611,9 @@ func (m *Survey) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Fallbacks = append(m.Fallbacks[:0], dAtA[iNdEx:postIndex]...)
-			if m.Fallbacks == nil {
-				m.Fallbacks = []byte{}
+			m.PreviousCopies = append(m.PreviousCopies[:0], dAtA[iNdEx:postIndex]...)
+			if m.PreviousCopies == nil {
+				m.PreviousCopies = []byte{}
 			}
 			iNdEx = postIndex
 		default:
@@ -24638,7 +24638,7 @@ func (m *Survey) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Fallbacks_Found) UnmarshalVT(dAtA []byte) error {
+func (m *PreviousCopies_Found) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -24661,10 +24661,10 @@ func (m *Fallbacks_Found) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Fallbacks_Found: wiretype end group for non-group")
+			return fmt.Errorf("proto: PreviousCopies_Found: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Fallbacks_Found: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: PreviousCopies_Found: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -24841,7 +24841,7 @@ func (m *Fallbacks_Found) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Fallbacks) UnmarshalVT(dAtA []byte) error {
+func (m *PreviousCopies) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -24864,10 +24864,10 @@ func (m *Fallbacks) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Fallbacks: wiretype end group for non-group")
+			return fmt.Errorf("proto: PreviousCopies: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Fallbacks: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: PreviousCopies: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -24899,7 +24899,7 @@ func (m *Fallbacks) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Found = append(m.Found, &Fallbacks_Found{})
+			m.Found = append(m.Found, &PreviousCopies_Found{})
 			if err := m.Found[len(m.Found)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -28437,7 +28437,7 @@ func (m *Answer) UnmarshalVT(dAtA []byte) error {
 			}
 		case 145:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Fallbacks", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field PreviousCopies", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -28464,10 +28464,10 @@ func (m *Answer) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Fallbacks == nil {
-				m.Fallbacks = &Fallbacks{}
+			if m.PreviousCopies == nil {
+				m.PreviousCopies = &PreviousCopies{}
 			}
-			if err := m.Fallbacks.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.PreviousCopies.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -29076,7 +29076,7 @@ func (m *Located) UnmarshalVT(dAtA []byte) error {
 			m.Unchanged = bool(v != 0)
 		case 175:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Fallbacks", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field PreviousCopies", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -29103,15 +29103,15 @@ func (m *Located) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Fallbacks = append(m.Fallbacks, &blockpb.Place{})
-			if unmarshal, ok := interface{}(m.Fallbacks[len(m.Fallbacks)-1]).(interface {
+			m.PreviousCopies = append(m.PreviousCopies, &blockpb.Place{})
+			if unmarshal, ok := interface{}(m.PreviousCopies[len(m.PreviousCopies)-1]).(interface {
 				UnmarshalVT([]byte) error
 			}); ok {
 				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Fallbacks[len(m.Fallbacks)-1]); err != nil {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.PreviousCopies[len(m.PreviousCopies)-1]); err != nil {
 					return err
 				}
 			}

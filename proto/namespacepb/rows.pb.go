@@ -31,7 +31,7 @@ const (
 	// A client's. It reads its own writes, and every write conflicts with any commit after its base.
 	Transaction_KIND_LONG Transaction_Kind = 0
 	// A gateway's, for one commit that is too large for one entry. Its writes combine as one commit's changes do.
-	Transaction_KIND_SPILL     Transaction_Kind = 1
+	Transaction_KIND_IMPLICIT  Transaction_Kind = 1
 	Transaction_KIND_READ_ONLY Transaction_Kind = 2
 )
 
@@ -39,12 +39,12 @@ const (
 var (
 	Transaction_Kind_name = map[int32]string{
 		0: "KIND_LONG",
-		1: "KIND_SPILL",
+		1: "KIND_IMPLICIT",
 		2: "KIND_READ_ONLY",
 	}
 	Transaction_Kind_value = map[string]int32{
 		"KIND_LONG":      0,
-		"KIND_SPILL":     1,
+		"KIND_IMPLICIT":  1,
 		"KIND_READ_ONLY": 2,
 	}
 )
@@ -132,12 +132,12 @@ type Header struct {
 	// Refs are made from the count and the salt, so that none is used twice.
 	TransactionsBegun uint64 `protobuf:"varint,25,opt,name=transactions_begun,json=transactionsBegun,proto3" json:"transactions_begun,omitempty"`
 	RefSalt           uint64 `protobuf:"varint,26,opt,name=ref_salt,json=refSalt,proto3" json:"ref_salt,omitempty"`
-	// The fates of transactions up to this count have been deleted, and those up to the next are old enough to be.
-	FatesForgotten uint64 `protobuf:"varint,32,opt,name=fates_forgotten,json=fatesForgotten,proto3" json:"fates_forgotten,omitempty"`
-	FatesOld       uint64 `protobuf:"varint,33,opt,name=fates_old,json=fatesOld,proto3" json:"fates_old,omitempty"`
+	// The outcomes of transactions up to this count have been deleted, and those up to the next are old enough to be.
+	TransactionOutcomesForgotten uint64 `protobuf:"varint,32,opt,name=transaction_outcomes_forgotten,json=transactionOutcomesForgotten,proto3" json:"transaction_outcomes_forgotten,omitempty"`
+	TransactionOutcomesOld       uint64 `protobuf:"varint,33,opt,name=transaction_outcomes_old,json=transactionOutcomesOld,proto3" json:"transaction_outcomes_old,omitempty"`
 	// The count at a logged time, which makes those old a day later.
-	FatesMarked   uint64 `protobuf:"varint,34,opt,name=fates_marked,json=fatesMarked,proto3" json:"fates_marked,omitempty"`
-	FatesMarkedMs uint64 `protobuf:"varint,35,opt,name=fates_marked_ms,json=fatesMarkedMs,proto3" json:"fates_marked_ms,omitempty"`
+	TransactionOutcomesMarked   uint64 `protobuf:"varint,34,opt,name=transaction_outcomes_marked,json=transactionOutcomesMarked,proto3" json:"transaction_outcomes_marked,omitempty"`
+	TransactionOutcomesMarkedMs uint64 `protobuf:"varint,35,opt,name=transaction_outcomes_marked_ms,json=transactionOutcomesMarkedMs,proto3" json:"transaction_outcomes_marked_ms,omitempty"`
 	// Set while collection has not caught up. Every entry then pays for the garbage that it makes, a piece at a time.
 	Behind bool   `protobuf:"varint,36,opt,name=behind,proto3" json:"behind,omitempty"`
 	Debt   uint64 `protobuf:"varint,37,opt,name=debt,proto3" json:"debt,omitempty"`
@@ -148,7 +148,7 @@ type Header struct {
 	Working      []uint64      `protobuf:"varint,27,rep,packed,name=working,proto3" json:"working,omitempty"`
 	Committing   []uint64      `protobuf:"varint,28,rep,packed,name=committing,proto3" json:"committing,omitempty"`
 	StagedCommit *StagedCommit `protobuf:"bytes,29,opt,name=staged_commit,json=stagedCommit,proto3" json:"staged_commit,omitempty"`
-	// Rises with each removal of a snapshot, once some spill has needed to know.
+	// Rises with each removal of a snapshot, once some implicit transaction has needed to know.
 	SnapshotEpoch uint64 `protobuf:"varint,355,opt,name=snapshot_epoch,json=snapshotEpoch,proto3" json:"snapshot_epoch,omitempty"`
 	// The clock that stamped the last entry, and the index of the last entry that another clock stamped (rule 7).
 	Clock           uint64 `protobuf:"fixed64,38,opt,name=clock,proto3" json:"clock,omitempty"`
@@ -169,8 +169,8 @@ type Header struct {
 	// The live bytes of the packs that wait to be re-coded, and all their bytes.
 	RecodableBytes     uint64 `protobuf:"varint,43,opt,name=recodable_bytes,json=recodableBytes,proto3" json:"recodable_bytes,omitempty"`
 	RecodablePackBytes uint64 `protobuf:"varint,53,opt,name=recodable_pack_bytes,json=recodablePackBytes,proto3" json:"recodable_pack_bytes,omitempty"`
-	// Rows of the table of fallbacks.
-	Fallbacks uint64 `protobuf:"varint,145,opt,name=fallbacks,proto3" json:"fallbacks,omitempty"`
+	// Rows of the table of previous copies.
+	PreviousCopies uint64 `protobuf:"varint,145,opt,name=previous_copies,json=previousCopies,proto3" json:"previous_copies,omitempty"`
 	// Those of them that are Moves.
 	Moves uint64 `protobuf:"varint,60,opt,name=moves,proto3" json:"moves,omitempty"`
 	// Rows of packs that no block lies in, and so no layout counts: they are previous copies, or have slices.
@@ -466,30 +466,30 @@ func (x *Header) GetRefSalt() uint64 {
 	return 0
 }
 
-func (x *Header) GetFatesForgotten() uint64 {
+func (x *Header) GetTransactionOutcomesForgotten() uint64 {
 	if x != nil {
-		return x.FatesForgotten
+		return x.TransactionOutcomesForgotten
 	}
 	return 0
 }
 
-func (x *Header) GetFatesOld() uint64 {
+func (x *Header) GetTransactionOutcomesOld() uint64 {
 	if x != nil {
-		return x.FatesOld
+		return x.TransactionOutcomesOld
 	}
 	return 0
 }
 
-func (x *Header) GetFatesMarked() uint64 {
+func (x *Header) GetTransactionOutcomesMarked() uint64 {
 	if x != nil {
-		return x.FatesMarked
+		return x.TransactionOutcomesMarked
 	}
 	return 0
 }
 
-func (x *Header) GetFatesMarkedMs() uint64 {
+func (x *Header) GetTransactionOutcomesMarkedMs() uint64 {
 	if x != nil {
-		return x.FatesMarkedMs
+		return x.TransactionOutcomesMarkedMs
 	}
 	return 0
 }
@@ -627,9 +627,9 @@ func (x *Header) GetRecodablePackBytes() uint64 {
 	return 0
 }
 
-func (x *Header) GetFallbacks() uint64 {
+func (x *Header) GetPreviousCopies() uint64 {
 	if x != nil {
-		return x.Fallbacks
+		return x.PreviousCopies
 	}
 	return 0
 }
@@ -823,7 +823,7 @@ func (x *OpenCounts) GetUncappedBytes() uint64 {
 	return 0
 }
 
-// Freeze keeps the writers of an overtaken write's sources waiting until its next attempt.
+// Freeze keeps the writers of a write's changed sources waiting until its next attempt.
 type Freeze struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// That of the write's request.
@@ -916,7 +916,8 @@ type StagedCommit struct {
 	Mend          []*blockpb.PackId `protobuf:"bytes,10,rep,name=mend,proto3" json:"mend,omitempty"`
 	StalledMs     uint64            `protobuf:"varint,11,opt,name=stalled_ms,json=stalledMs,proto3" json:"stalled_ms,omitempty"`
 	ClaimsChecked bool              `protobuf:"varint,12,opt,name=claims_checked,json=claimsChecked,proto3" json:"claims_checked,omitempty"`
-	// For a spill: paths, in order, that it has read and other commits have since changed. Its changes are planned again for these.
+	// For an implicit transaction: paths, in order, that it has read and other commits have since changed. Its changes are planned again
+	// for these.
 	Stale []string `protobuf:"bytes,13,rep,name=stale,proto3" json:"stale,omitempty"`
 	// 0 unless the last Advance left some of them over. A commit that would then make more than this many waits.
 	StaleLimit uint32 `protobuf:"varint,14,opt,name=stale_limit,json=staleLimit,proto3" json:"stale_limit,omitempty"`
@@ -927,16 +928,17 @@ type StagedCommit struct {
 	// An intent that cannot be read has been written behind the check, which must so begin again.
 	Recheck bool `protobuf:"varint,65,opt,name=recheck,proto3" json:"recheck,omitempty"`
 	// The entry that ended its check, since when the stores are to be asked again; and the one that brought their answer.
-	AskedIndex   uint64 `protobuf:"varint,165,opt,name=asked_index,json=askedIndex,proto3" json:"asked_index,omitempty"`
-	VouchedIndex uint64 `protobuf:"varint,166,opt,name=vouched_index,json=vouchedIndex,proto3" json:"vouched_index,omitempty"`
+	AskedIndex    uint64 `protobuf:"varint,165,opt,name=asked_index,json=askedIndex,proto3" json:"asked_index,omitempty"`
+	VerifiedIndex uint64 `protobuf:"varint,166,opt,name=verified_index,json=verifiedIndex,proto3" json:"verified_index,omitempty"`
 	// Since they were asked it has come to put back another file. Then the entry that asks again, and holds up the writers of its folders.
-	Overtaken    bool   `protobuf:"varint,345,opt,name=overtaken,proto3" json:"overtaken,omitempty"`
-	HoldingIndex uint64 `protobuf:"varint,346,opt,name=holding_index,json=holdingIndex,proto3" json:"holding_index,omitempty"`
-	// For a spill that watches its copies: when the question was put, and how long the one before it took.
+	SourceChanged bool   `protobuf:"varint,345,opt,name=source_changed,json=sourceChanged,proto3" json:"source_changed,omitempty"`
+	HoldingIndex  uint64 `protobuf:"varint,346,opt,name=holding_index,json=holdingIndex,proto3" json:"holding_index,omitempty"`
+	// For an implicit transaction that watches its copies: when the verify request was made, and how long the one before it took.
 	// From level 2, any commit that holds up writers has the first.
 	AskedMs uint64 `protobuf:"varint,514,opt,name=asked_ms,json=askedMs,proto3" json:"asked_ms,omitempty"`
 	TookMs  uint64 `protobuf:"varint,515,opt,name=took_ms,json=tookMs,proto3" json:"took_ms,omitempty"`
-	// Once it has been overtaken: the entry that brought the answer about all its files, and the one since which it has come to name those in question.
+	// Once its source has changed: the entry that brought the answer about all its files, and the one since which it has come to name
+	// those in question.
 	WholeIndex uint64 `protobuf:"varint,516,opt,name=whole_index,json=wholeIndex,proto3" json:"whole_index,omitempty"`
 	LateSince  uint64 `protobuf:"varint,517,opt,name=late_since,json=lateSince,proto3" json:"late_since,omitempty"`
 	// For a branch: paths and claimed folders, in order, at which a file may have come and gone in versions that are forgotten.
@@ -1101,16 +1103,16 @@ func (x *StagedCommit) GetAskedIndex() uint64 {
 	return 0
 }
 
-func (x *StagedCommit) GetVouchedIndex() uint64 {
+func (x *StagedCommit) GetVerifiedIndex() uint64 {
 	if x != nil {
-		return x.VouchedIndex
+		return x.VerifiedIndex
 	}
 	return 0
 }
 
-func (x *StagedCommit) GetOvertaken() bool {
+func (x *StagedCommit) GetSourceChanged() bool {
 	if x != nil {
-		return x.Overtaken
+		return x.SourceChanged
 	}
 	return false
 }
@@ -1532,8 +1534,9 @@ func (x *Moves) GetBlocks() []byte {
 	return nil
 }
 
-// Fallback, which only level 0 writes, is a pack as it was when one entry moved some blocks out of it. It keeps those shards that its key's ID names.
-type Fallback struct {
+// PreviousCopy, which only level 0 writes, is a pack as it was when one entry moved some blocks out of it. It keeps those shards that
+// its key's ID names.
+type PreviousCopy struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// With only the blocks that moved.
 	Pack *blockpb.Pack `protobuf:"bytes,1,opt,name=pack,proto3" json:"pack,omitempty"`
@@ -1543,20 +1546,20 @@ type Fallback struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Fallback) Reset() {
-	*x = Fallback{}
+func (x *PreviousCopy) Reset() {
+	*x = PreviousCopy{}
 	mi := &file_namespacepb_rows_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Fallback) String() string {
+func (x *PreviousCopy) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Fallback) ProtoMessage() {}
+func (*PreviousCopy) ProtoMessage() {}
 
-func (x *Fallback) ProtoReflect() protoreflect.Message {
+func (x *PreviousCopy) ProtoReflect() protoreflect.Message {
 	mi := &file_namespacepb_rows_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1568,19 +1571,19 @@ func (x *Fallback) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Fallback.ProtoReflect.Descriptor instead.
-func (*Fallback) Descriptor() ([]byte, []int) {
+// Deprecated: Use PreviousCopy.ProtoReflect.Descriptor instead.
+func (*PreviousCopy) Descriptor() ([]byte, []int) {
 	return file_namespacepb_rows_proto_rawDescGZIP(), []int{8}
 }
 
-func (x *Fallback) GetPack() *blockpb.Pack {
+func (x *PreviousCopy) GetPack() *blockpb.Pack {
 	if x != nil {
 		return x.Pack
 	}
 	return nil
 }
 
-func (x *Fallback) GetOffsets() []uint32 {
+func (x *PreviousCopy) GetOffsets() []uint32 {
 	if x != nil {
 		return x.Offsets
 	}
@@ -2468,7 +2471,7 @@ type Transaction struct {
 	Intents uint64   `protobuf:"varint,5,opt,name=intents,proto3" json:"intents,omitempty"`
 	// Those of them that are void.
 	VoidIntents uint64 `protobuf:"varint,90,opt,name=void_intents,json=voidIntents,proto3" json:"void_intents,omitempty"`
-	// A spill's sums up its changes. A long transaction's sums up the files that it has at last, however it
+	// That of an implicit transaction sums up its changes. A long transaction's sums up the files that it has at last, however it
 	// came by them, and `removals` its deletions and restores.
 	Fingerprint []byte `protobuf:"bytes,6,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	Removals    []byte `protobuf:"bytes,13,opt,name=removals,proto3" json:"removals,omitempty"`
@@ -2479,7 +2482,7 @@ type Transaction struct {
 	DoorHeaders []byte `protobuf:"bytes,699,opt,name=door_headers,json=doorHeaders,proto3" json:"door_headers,omitempty"`
 	// Recursive changes that are being turned into intents, a piece at a time.
 	Jobs []*Job `protobuf:"bytes,7,rep,name=jobs,proto3" json:"jobs,omitempty"`
-	// Why a spill cannot commit. It is kept for the commit, whose idempotency key comes first. For a branch, why a
+	// Why an implicit transaction cannot commit. It is kept for the commit, whose idempotency key comes first. For a branch, why a
 	// job has stopped, until a write or a merge has been told.
 	Failure *varvepb.Error `protobuf:"bytes,8,opt,name=failure,proto3" json:"failure,omitempty"`
 	// Set once it waits to commit.
@@ -2503,20 +2506,21 @@ type Transaction struct {
 	// While it waits to commit: its command's `ask_again`, and that entry for as long as it is `unread`.
 	AskAgain    bool   `protobuf:"varint,165,opt,name=ask_again,json=askAgain,proto3" json:"ask_again,omitempty"`
 	UnreadIndex uint64 `protobuf:"varint,166,opt,name=unread_index,json=unreadIndex,proto3" json:"unread_index,omitempty"`
-	// The upload that a spill's commit completes.
+	// The upload that an implicit transaction's commit completes.
 	Completes *Object `protobuf:"bytes,110,opt,name=completes,proto3" json:"completes,omitempty"`
-	// The call that a spill's commit serves.
+	// The call that an implicit transaction's commit serves.
 	Call    []byte   `protobuf:"bytes,155,opt,name=call,proto3" json:"call,omitempty"`
 	Attempt *Attempt `protobuf:"bytes,205,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	// The condition of a spill's copy fails only while the copy has a source.
+	// The condition of an implicit transaction's copy fails only while the copy has a source.
 	ExactConditions bool `protobuf:"varint,197,opt,name=exact_conditions,json=exactConditions,proto3" json:"exact_conditions,omitempty"`
 	// As in its Begin.
 	Holder         string `protobuf:"bytes,341,opt,name=holder,proto3" json:"holder,omitempty"`
 	WatchesSources bool   `protobuf:"varint,355,opt,name=watches_sources,json=watchesSources,proto3" json:"watches_sources,omitempty"`
 	WaitsForTwins  bool   `protobuf:"varint,356,opt,name=waits_for_twins,json=waitsForTwins,proto3" json:"waits_for_twins,omitempty"`
-	// Set once a spill that watches its sources has one.
+	// Set once an implicit transaction that watches its sources has one.
 	Sources *Sources `protobuf:"bytes,357,opt,name=sources,proto3" json:"sources,omitempty"`
-	// For a spill that copies from the newest version. It asks the stores again if it comes to copy another file, as a rollback does.
+	// For an implicit transaction that copies from the newest version. It asks the stores again if it comes to copy another file, as a
+	// rollback does.
 	WatchesCopies bool `protobuf:"varint,491,opt,name=watches_copies,json=watchesCopies,proto3" json:"watches_copies,omitempty"`
 	// From level 2 on: the key that it began with, which a commit that names none has.
 	IdempotencyKey string `protobuf:"bytes,830,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
@@ -2998,7 +3002,7 @@ func (x *RefusedWrite) GetAbsent() bool {
 	return false
 }
 
-// Sources are the refs that a spill reads and that may come to name another version, or none.
+// Sources are the refs that an implicit transaction reads and that may come to name another version, or none.
 type Sources struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Listed []*Source              `protobuf:"bytes,1,rep,name=listed,proto3" json:"listed,omitempty"`
@@ -3073,7 +3077,7 @@ func (x *Sources) GetBehind() uint64 {
 type Source struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Ref   string                 `protobuf:"bytes,1,opt,name=ref,proto3" json:"ref,omitempty"`
-	// What the spill has read is the same in all that the ref has named, up to this.
+	// What the implicit transaction has read is the same in all that the ref has named, up to this.
 	Version uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	// Each path that it has read, with a NUL after it, begins with one of these.
 	Prefixes      [][]byte `protobuf:"bytes,3,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
@@ -3311,15 +3315,15 @@ func (x *Waiter) GetDatedRef() string {
 type Intent struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	File  *File                  `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
-	// For a spill: one of its changes deletes the file that is there, whether or not another writes a new one.
+	// For an implicit transaction: one of its changes deletes the file that is there, whether or not another writes a new one.
 	Deletes bool `protobuf:"varint,2,opt,name=deletes,proto3" json:"deletes,omitempty"`
-	// A spill's condition, which is checked at its commit.
+	// An implicit transaction's condition, which is checked at its commit.
 	IfVersion *uint64 `protobuf:"varint,3,opt,name=if_version,json=ifVersion,proto3,oneof" json:"if_version,omitempty"`
 	// Its blocks came with it, and so must be whole at the commit (rule 3).
 	Uploaded bool `protobuf:"varint,4,opt,name=uploaded,proto3" json:"uploaded,omitempty"`
 	// Its file is in its transaction's fingerprint.
 	Summed bool `protobuf:"varint,5,opt,name=summed,proto3" json:"summed,omitempty"`
-	// For a spill: the ID of the change that made the file, if that change reads the newest version.
+	// For an implicit transaction: the ID of the change that made the file, if that change reads the newest version.
 	ChangeId []byte `protobuf:"bytes,6,opt,name=change_id,json=changeId,proto3" json:"change_id,omitempty"`
 	// The rest are a long transaction's. The path was written on a condition, which "ours" must not override.
 	Conditional bool `protobuf:"varint,7,opt,name=conditional,proto3" json:"conditional,omitempty"`
@@ -3329,7 +3333,8 @@ type Intent struct {
 	// leaves out an intent that yields to theirs. One that is implied puts back, for ours, what the base has under a claim.
 	Yields  bool `protobuf:"varint,9,opt,name=yields,proto3" json:"yields,omitempty"`
 	Implied bool `protobuf:"varint,10,opt,name=implied,proto3" json:"implied,omitempty"`
-	// The entry that wrote it, by which a listing of several pages knows what was written since its first. A spill's has it if it came after the stores were asked.
+	// The entry that wrote it, by which a listing of several pages knows what was written since its first. That of an implicit transaction
+	// has it if it came after the stores were asked.
 	Written uint64 `protobuf:"varint,120,opt,name=written,proto3" json:"written,omitempty"`
 	// Its file was moved here from a path of the base, so to leave it out would leave the file nowhere.
 	Moved bool `protobuf:"varint,121,opt,name=moved,proto3" json:"moved,omitempty"`
@@ -3478,9 +3483,9 @@ func (x *Intent) GetVoid() bool {
 	return false
 }
 
-// Fate is what a transaction's ref stands for. One that has expired has no row. A branch's row stays for
+// TransactionOutcome is what a transaction's ref stands for. One that has expired has no row. A branch's row stays for
 // ever, so that no snapshot gets its name.
-type Fate struct {
+type TransactionOutcome struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// While it is open.
 	Lease uint64 `protobuf:"varint,1,opt,name=lease,proto3" json:"lease,omitempty"`
@@ -3498,20 +3503,20 @@ type Fate struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Fate) Reset() {
-	*x = Fate{}
+func (x *TransactionOutcome) Reset() {
+	*x = TransactionOutcome{}
 	mi := &file_namespacepb_rows_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Fate) String() string {
+func (x *TransactionOutcome) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Fate) ProtoMessage() {}
+func (*TransactionOutcome) ProtoMessage() {}
 
-func (x *Fate) ProtoReflect() protoreflect.Message {
+func (x *TransactionOutcome) ProtoReflect() protoreflect.Message {
 	mi := &file_namespacepb_rows_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -3523,47 +3528,47 @@ func (x *Fate) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Fate.ProtoReflect.Descriptor instead.
-func (*Fate) Descriptor() ([]byte, []int) {
+// Deprecated: Use TransactionOutcome.ProtoReflect.Descriptor instead.
+func (*TransactionOutcome) Descriptor() ([]byte, []int) {
 	return file_namespacepb_rows_proto_rawDescGZIP(), []int{31}
 }
 
-func (x *Fate) GetLease() uint64 {
+func (x *TransactionOutcome) GetLease() uint64 {
 	if x != nil {
 		return x.Lease
 	}
 	return 0
 }
 
-func (x *Fate) GetVersion() uint64 {
+func (x *TransactionOutcome) GetVersion() uint64 {
 	if x != nil {
 		return x.Version
 	}
 	return 0
 }
 
-func (x *Fate) GetError() *varvepb.Error {
+func (x *TransactionOutcome) GetError() *varvepb.Error {
 	if x != nil {
 		return x.Error
 	}
 	return nil
 }
 
-func (x *Fate) GetCompleted() *Completion {
+func (x *TransactionOutcome) GetCompleted() *Completion {
 	if x != nil {
 		return x.Completed
 	}
 	return nil
 }
 
-func (x *Fate) GetBranchId() uint64 {
+func (x *TransactionOutcome) GetBranchId() uint64 {
 	if x != nil {
 		return x.BranchId
 	}
 	return 0
 }
 
-func (x *Fate) GetRestsUntilMs() uint64 {
+func (x *TransactionOutcome) GetRestsUntilMs() uint64 {
 	if x != nil {
 		return x.RestsUntilMs
 	}
@@ -3581,11 +3586,11 @@ type Store struct {
 	Absent bool   `protobuf:"varint,5,opt,name=absent,proto3" json:"absent,omitempty"`
 	Epoch  uint64 `protobuf:"varint,6,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// These are as in the map.
-	Machine    string `protobuf:"bytes,7,opt,name=machine,proto3" json:"machine,omitempty"`
-	WrittenOff bool   `protobuf:"varint,8,opt,name=written_off,json=writtenOff,proto3" json:"written_off,omitempty"`
-	Draining   bool   `protobuf:"varint,9,opt,name=draining,proto3" json:"draining,omitempty"`
-	Crashes    uint64 `protobuf:"varint,10,opt,name=crashes,proto3" json:"crashes,omitempty"`
-	Cell       uint32 `protobuf:"varint,14,opt,name=cell,proto3" json:"cell,omitempty"`
+	Machine      string `protobuf:"bytes,7,opt,name=machine,proto3" json:"machine,omitempty"`
+	DeclaredDead bool   `protobuf:"varint,8,opt,name=declared_dead,json=declaredDead,proto3" json:"declared_dead,omitempty"`
+	Draining     bool   `protobuf:"varint,9,opt,name=draining,proto3" json:"draining,omitempty"`
+	Crashes      uint64 `protobuf:"varint,10,opt,name=crashes,proto3" json:"crashes,omitempty"`
+	Cell         uint32 `protobuf:"varint,14,opt,name=cell,proto3" json:"cell,omitempty"`
 	// The log sets the rest itself. The entry that told it of this incarnation:
 	JoinedIndex uint64 `protobuf:"varint,11,opt,name=joined_index,json=joinedIndex,proto3" json:"joined_index,omitempty"`
 	// The entry that told it of the last crash, until its rows have been checked against the store.
@@ -3679,9 +3684,9 @@ func (x *Store) GetMachine() string {
 	return ""
 }
 
-func (x *Store) GetWrittenOff() bool {
+func (x *Store) GetDeclaredDead() bool {
 	if x != nil {
-		return x.WrittenOff
+		return x.DeclaredDead
 	}
 	return false
 }
@@ -4133,7 +4138,7 @@ var File_namespacepb_rows_proto protoreflect.FileDescriptor
 
 const file_namespacepb_rows_proto_rawDesc = "" +
 	"\n" +
-	"\x16namespacepb/rows.proto\x12\x0fvarve.namespace\x1a\x13blockpb/block.proto\x1a\x19namespacepb/objects.proto\x1a\x13varvepb/varve.proto\"\xdf\x14\n" +
+	"\x16namespacepb/rows.proto\x12\x0fvarve.namespace\x1a\x13blockpb/block.proto\x1a\x19namespacepb/objects.proto\x1a\x13varvepb/varve.proto\"\xde\x15\n" +
 	"\x06Header\x12\x19\n" +
 	"\aretried\x18\xab\x04 \x01(\fR\aretried\x12\x12\n" +
 	"\x04head\x18\x01 \x01(\x04R\x04head\x12\x16\n" +
@@ -4175,11 +4180,11 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"pack_bytes\x18\x17 \x01(\x04R\tpackBytes\x12\x1b\n" +
 	"\traw_bytes\x18\x18 \x01(\x04R\brawBytes\x12-\n" +
 	"\x12transactions_begun\x18\x19 \x01(\x04R\x11transactionsBegun\x12\x19\n" +
-	"\bref_salt\x18\x1a \x01(\x04R\arefSalt\x12'\n" +
-	"\x0ffates_forgotten\x18  \x01(\x04R\x0efatesForgotten\x12\x1b\n" +
-	"\tfates_old\x18! \x01(\x04R\bfatesOld\x12!\n" +
-	"\ffates_marked\x18\" \x01(\x04R\vfatesMarked\x12&\n" +
-	"\x0ffates_marked_ms\x18# \x01(\x04R\rfatesMarkedMs\x12\x16\n" +
+	"\bref_salt\x18\x1a \x01(\x04R\arefSalt\x12D\n" +
+	"\x1etransaction_outcomes_forgotten\x18  \x01(\x04R\x1ctransactionOutcomesForgotten\x128\n" +
+	"\x18transaction_outcomes_old\x18! \x01(\x04R\x16transactionOutcomesOld\x12>\n" +
+	"\x1btransaction_outcomes_marked\x18\" \x01(\x04R\x19transactionOutcomesMarked\x12C\n" +
+	"\x1etransaction_outcomes_marked_ms\x18# \x01(\x04R\x1btransactionOutcomesMarkedMs\x12\x16\n" +
 	"\x06behind\x18$ \x01(\bR\x06behind\x12\x12\n" +
 	"\x04debt\x18% \x01(\x04R\x04debt\x12!\n" +
 	"\fcollected_ms\x18F \x01(\x04R\vcollectedMs\x12%\n" +
@@ -4200,8 +4205,8 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\x10raises_rechecked\x18\xd6\x02 \x01(\bR\x0fraisesRechecked\x122\n" +
 	"\x15little_spare_until_ms\x18\x86\x03 \x01(\x04R\x12littleSpareUntilMs\x12'\n" +
 	"\x0frecodable_bytes\x18+ \x01(\x04R\x0erecodableBytes\x120\n" +
-	"\x14recodable_pack_bytes\x185 \x01(\x04R\x12recodablePackBytes\x12\x1d\n" +
-	"\tfallbacks\x18\x91\x01 \x01(\x04R\tfallbacks\x12\x14\n" +
+	"\x14recodable_pack_bytes\x185 \x01(\x04R\x12recodablePackBytes\x12(\n" +
+	"\x0fprevious_copies\x18\x91\x01 \x01(\x04R\x0epreviousCopies\x12\x14\n" +
 	"\x05moves\x18< \x01(\x04R\x05moves\x12\"\n" +
 	"\fvacant_packs\x18\x82\x01 \x01(\x04R\vvacantPacks\x12&\n" +
 	"\x0edeletion_bytes\x18\xc3\x03 \x01(\x04R\rdeletionBytes\x12$\n" +
@@ -4231,7 +4236,7 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\x05nonce\x18\x01 \x01(\fR\x05nonce\x12\x14\n" +
 	"\x05lease\x18\x02 \x01(\x04R\x05lease\x12\x1a\n" +
 	"\bprefixes\x18\x03 \x03(\fR\bprefixes\x12\x19\n" +
-	"\buntil_ms\x18\x04 \x01(\x04R\auntilMs\"\x8e\x06\n" +
+	"\buntil_ms\x18\x04 \x01(\x04R\auntilMs\"\x99\x06\n" +
 	"\fStagedCommit\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x17\n" +
@@ -4254,9 +4259,9 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\tconflicts\x18\x10 \x03(\tR\tconflicts\x12\x18\n" +
 	"\arecheck\x18A \x01(\bR\arecheck\x12 \n" +
 	"\vasked_index\x18\xa5\x01 \x01(\x04R\n" +
-	"askedIndex\x12$\n" +
-	"\rvouched_index\x18\xa6\x01 \x01(\x04R\fvouchedIndex\x12\x1d\n" +
-	"\tovertaken\x18\xd9\x02 \x01(\bR\tovertaken\x12$\n" +
+	"askedIndex\x12&\n" +
+	"\x0everified_index\x18\xa6\x01 \x01(\x04R\rverifiedIndex\x12&\n" +
+	"\x0esource_changed\x18\xd9\x02 \x01(\bR\rsourceChanged\x12$\n" +
 	"\rholding_index\x18\xda\x02 \x01(\x04R\fholdingIndex\x12\x1a\n" +
 	"\basked_ms\x18\x82\x04 \x01(\x04R\aaskedMs\x12\x18\n" +
 	"\atook_ms\x18\x83\x04 \x01(\x04R\x06tookMs\x12 \n" +
@@ -4299,8 +4304,8 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"successors\x18\x01 \x01(\fR\n" +
 	"successors\x12\x14\n" +
 	"\x05packs\x18\x02 \x01(\fR\x05packs\x12\x16\n" +
-	"\x06blocks\x18\x03 \x01(\fR\x06blocks\"K\n" +
-	"\bFallback\x12%\n" +
+	"\x06blocks\x18\x03 \x01(\fR\x06blocks\"O\n" +
+	"\fPreviousCopy\x12%\n" +
 	"\x04pack\x18\x01 \x01(\v2\x11.varve.block.PackR\x04pack\x12\x18\n" +
 	"\aoffsets\x18\x02 \x03(\rR\aoffsets\"?\n" +
 	"\x06Layout\x12\x14\n" +
@@ -4364,7 +4369,7 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\x0ffor_transaction\x18\n" +
 	" \x01(\x04R\x0eforTransaction\x12\x17\n" +
 	"\x06holder\x18\x86\x03 \x01(\tR\x06holder\x12\x1b\n" +
-	"\buncapped\x18\xa0\x01 \x01(\bR\buncapped\"\xb9\v\n" +
+	"\buncapped\x18\xa0\x01 \x01(\bR\buncapped\"\xbc\v\n" +
 	"\vTransaction\x12\x10\n" +
 	"\x03ref\x18\x01 \x01(\tR\x03ref\x125\n" +
 	"\x04kind\x18\x02 \x01(\x0e2!.varve.namespace.Transaction.KindR\x04kind\x12\x12\n" +
@@ -4405,11 +4410,10 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\x0fidempotency_key\x18\xbe\x06 \x01(\tR\x0eidempotencyKey\x120\n" +
 	"\x06repeat\x18\xbf\x06 \x01(\v2\x17.varve.namespace.RepeatR\x06repeat\x12(\n" +
 	"\x0fcounts_absences\x18\xc0\x06 \x01(\bR\x0ecountsAbsences\x126\n" +
-	"\brefusals\x18\xc1\x06 \x01(\v2\x19.varve.namespace.RefusalsR\brefusals\"9\n" +
+	"\brefusals\x18\xc1\x06 \x01(\v2\x19.varve.namespace.RefusalsR\brefusals\"<\n" +
 	"\x04Kind\x12\r\n" +
-	"\tKIND_LONG\x10\x00\x12\x0e\n" +
-	"\n" +
-	"KIND_SPILL\x10\x01\x12\x12\n" +
+	"\tKIND_LONG\x10\x00\x12\x11\n" +
+	"\rKIND_IMPLICIT\x10\x01\x12\x12\n" +
 	"\x0eKIND_READ_ONLY\x10\x02\"q\n" +
 	"\x06Repeat\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x18\n" +
@@ -4465,14 +4469,14 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\x10imported_version\x18\x8e\x02 \x01(\x04R\x0fimportedVersion\x12\x19\n" +
 	"\aretaken\x18\xc1\x06 \x01(\bR\aretaken\x12\x12\n" +
 	"\x04void\x18Z \x01(\bR\x04voidB\r\n" +
-	"\v_if_version\"\xdc\x01\n" +
-	"\x04Fate\x12\x14\n" +
+	"\v_if_version\"\xea\x01\n" +
+	"\x12TransactionOutcome\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12%\n" +
 	"\x05error\x18\x03 \x01(\v2\x0f.varve.v1.ErrorR\x05error\x129\n" +
 	"\tcompleted\x18n \x01(\v2\x1b.varve.namespace.CompletionR\tcompleted\x12\x1c\n" +
 	"\tbranch_id\x18\xc9\x04 \x01(\x04R\bbranchId\x12$\n" +
-	"\x0erests_until_ms\x18\x04 \x01(\x04R\frestsUntilMs\"\xad\x03\n" +
+	"\x0erests_until_ms\x18\x04 \x01(\x04R\frestsUntilMs\"\xb1\x03\n" +
 	"\x05Store\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\rR\vincarnation\x12\x12\n" +
@@ -4480,9 +4484,8 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\x04down\x18\x04 \x01(\bR\x04down\x12\x16\n" +
 	"\x06absent\x18\x05 \x01(\bR\x06absent\x12\x14\n" +
 	"\x05epoch\x18\x06 \x01(\x04R\x05epoch\x12\x18\n" +
-	"\amachine\x18\a \x01(\tR\amachine\x12\x1f\n" +
-	"\vwritten_off\x18\b \x01(\bR\n" +
-	"writtenOff\x12\x1a\n" +
+	"\amachine\x18\a \x01(\tR\amachine\x12#\n" +
+	"\rdeclared_dead\x18\b \x01(\bR\fdeclaredDead\x12\x1a\n" +
 	"\bdraining\x18\t \x01(\bR\bdraining\x12\x18\n" +
 	"\acrashes\x18\n" +
 	" \x01(\x04R\acrashes\x12\x12\n" +
@@ -4548,7 +4551,7 @@ var file_namespacepb_rows_proto_goTypes = []any{
 	(*Block)(nil),                 // 6: varve.namespace.Block
 	(*Pack)(nil),                  // 7: varve.namespace.Pack
 	(*Moves)(nil),                 // 8: varve.namespace.Moves
-	(*Fallback)(nil),              // 9: varve.namespace.Fallback
+	(*PreviousCopy)(nil),          // 9: varve.namespace.PreviousCopy
 	(*Layout)(nil),                // 10: varve.namespace.Layout
 	(*Contents)(nil),              // 11: varve.namespace.Contents
 	(*History)(nil),               // 12: varve.namespace.History
@@ -4571,7 +4574,7 @@ var file_namespacepb_rows_proto_goTypes = []any{
 	(*Job)(nil),                   // 29: varve.namespace.Job
 	(*Waiter)(nil),                // 30: varve.namespace.Waiter
 	(*Intent)(nil),                // 31: varve.namespace.Intent
-	(*Fate)(nil),                  // 32: varve.namespace.Fate
+	(*TransactionOutcome)(nil),    // 32: varve.namespace.TransactionOutcome
 	(*Store)(nil),                 // 33: varve.namespace.Store
 	(*Outcomes)(nil),              // 34: varve.namespace.Outcomes
 	(*Key)(nil),                   // 35: varve.namespace.Key
@@ -4605,7 +4608,7 @@ var file_namespacepb_rows_proto_depIdxs = []int32{
 	41, // 9: varve.namespace.Block.pack:type_name -> varve.block.PackId
 	44, // 10: varve.namespace.Pack.pack:type_name -> varve.block.Pack
 	44, // 11: varve.namespace.Pack.previous:type_name -> varve.block.Pack
-	44, // 12: varve.namespace.Fallback.pack:type_name -> varve.block.Pack
+	44, // 12: varve.namespace.PreviousCopy.pack:type_name -> varve.block.Pack
 	42, // 13: varve.namespace.Contents.blocks:type_name -> varve.block.Block
 	13, // 14: varve.namespace.History.versions:type_name -> varve.namespace.Version
 	14, // 15: varve.namespace.Version.listed:type_name -> varve.namespace.Changed
@@ -4629,8 +4632,8 @@ var file_namespacepb_rows_proto_depIdxs = []int32{
 	49, // 33: varve.namespace.Waiter.request:type_name -> varve.v1.RequestId
 	48, // 34: varve.namespace.Waiter.change:type_name -> varve.v1.Change
 	5,  // 35: varve.namespace.Intent.file:type_name -> varve.namespace.File
-	45, // 36: varve.namespace.Fate.error:type_name -> varve.v1.Error
-	50, // 37: varve.namespace.Fate.completed:type_name -> varve.namespace.Completion
+	45, // 36: varve.namespace.TransactionOutcome.error:type_name -> varve.v1.Error
+	50, // 37: varve.namespace.TransactionOutcome.completed:type_name -> varve.namespace.Completion
 	36, // 38: varve.namespace.Key.attempt:type_name -> varve.namespace.Attempt
 	25, // 39: varve.namespace.Key.refusals:type_name -> varve.namespace.Refusals
 	37, // 40: varve.namespace.Attempt.turn:type_name -> varve.namespace.Turn

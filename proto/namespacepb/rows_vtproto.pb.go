@@ -55,10 +55,10 @@ func (m *Header) CloneVT() *Header {
 	r.RawBytes = m.RawBytes
 	r.TransactionsBegun = m.TransactionsBegun
 	r.RefSalt = m.RefSalt
-	r.FatesForgotten = m.FatesForgotten
-	r.FatesOld = m.FatesOld
-	r.FatesMarked = m.FatesMarked
-	r.FatesMarkedMs = m.FatesMarkedMs
+	r.TransactionOutcomesForgotten = m.TransactionOutcomesForgotten
+	r.TransactionOutcomesOld = m.TransactionOutcomesOld
+	r.TransactionOutcomesMarked = m.TransactionOutcomesMarked
+	r.TransactionOutcomesMarkedMs = m.TransactionOutcomesMarkedMs
 	r.Behind = m.Behind
 	r.Debt = m.Debt
 	r.CollectedMs = m.CollectedMs
@@ -76,7 +76,7 @@ func (m *Header) CloneVT() *Header {
 	r.LittleSpareUntilMs = m.LittleSpareUntilMs
 	r.RecodableBytes = m.RecodableBytes
 	r.RecodablePackBytes = m.RecodablePackBytes
-	r.Fallbacks = m.Fallbacks
+	r.PreviousCopies = m.PreviousCopies
 	r.Moves = m.Moves
 	r.VacantPacks = m.VacantPacks
 	r.DeletionBytes = m.DeletionBytes
@@ -234,8 +234,8 @@ func (m *StagedCommit) CloneVT() *StagedCommit {
 	r.StaleLimit = m.StaleLimit
 	r.Recheck = m.Recheck
 	r.AskedIndex = m.AskedIndex
-	r.VouchedIndex = m.VouchedIndex
-	r.Overtaken = m.Overtaken
+	r.VerifiedIndex = m.VerifiedIndex
+	r.SourceChanged = m.SourceChanged
 	r.HoldingIndex = m.HoldingIndex
 	r.AskedMs = m.AskedMs
 	r.TookMs = m.TookMs
@@ -429,11 +429,11 @@ func (m *Moves) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *Fallback) CloneVT() *Fallback {
+func (m *PreviousCopy) CloneVT() *PreviousCopy {
 	if m == nil {
-		return (*Fallback)(nil)
+		return (*PreviousCopy)(nil)
 	}
-	r := new(Fallback)
+	r := new(PreviousCopy)
 	if rhs := m.Pack; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *blockpb.Pack }); ok {
 			r.Pack = vtpb.CloneVT()
@@ -453,7 +453,7 @@ func (m *Fallback) CloneVT() *Fallback {
 	return r
 }
 
-func (m *Fallback) CloneMessageVT() proto.Message {
+func (m *PreviousCopy) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -1082,11 +1082,11 @@ func (m *Intent) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *Fate) CloneVT() *Fate {
+func (m *TransactionOutcome) CloneVT() *TransactionOutcome {
 	if m == nil {
-		return (*Fate)(nil)
+		return (*TransactionOutcome)(nil)
 	}
-	r := new(Fate)
+	r := new(TransactionOutcome)
 	r.Lease = m.Lease
 	r.Version = m.Version
 	r.Completed = m.Completed.CloneVT()
@@ -1106,7 +1106,7 @@ func (m *Fate) CloneVT() *Fate {
 	return r
 }
 
-func (m *Fate) CloneMessageVT() proto.Message {
+func (m *TransactionOutcome) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -1122,7 +1122,7 @@ func (m *Store) CloneVT() *Store {
 	r.Absent = m.Absent
 	r.Epoch = m.Epoch
 	r.Machine = m.Machine
-	r.WrittenOff = m.WrittenOff
+	r.DeclaredDead = m.DeclaredDead
 	r.Draining = m.Draining
 	r.Crashes = m.Crashes
 	r.Cell = m.Cell
@@ -1480,8 +1480,8 @@ func (m *Header) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd0
 	}
-	if m.Fallbacks != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Fallbacks))
+	if m.PreviousCopies != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PreviousCopies))
 		i--
 		dAtA[i] = 0x9
 		i--
@@ -1652,29 +1652,29 @@ func (m *Header) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
-	if m.FatesMarkedMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FatesMarkedMs))
+	if m.TransactionOutcomesMarkedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TransactionOutcomesMarkedMs))
 		i--
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0x98
 	}
-	if m.FatesMarked != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FatesMarked))
+	if m.TransactionOutcomesMarked != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TransactionOutcomesMarked))
 		i--
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0x90
 	}
-	if m.FatesOld != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FatesOld))
+	if m.TransactionOutcomesOld != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TransactionOutcomesOld))
 		i--
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0x88
 	}
-	if m.FatesForgotten != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FatesForgotten))
+	if m.TransactionOutcomesForgotten != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TransactionOutcomesForgotten))
 		i--
 		dAtA[i] = 0x2
 		i--
@@ -2112,9 +2112,9 @@ func (m *StagedCommit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd0
 	}
-	if m.Overtaken {
+	if m.SourceChanged {
 		i--
-		if m.Overtaken {
+		if m.SourceChanged {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -2124,8 +2124,8 @@ func (m *StagedCommit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc8
 	}
-	if m.VouchedIndex != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.VouchedIndex))
+	if m.VerifiedIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.VerifiedIndex))
 		i--
 		dAtA[i] = 0xa
 		i--
@@ -2644,7 +2644,7 @@ func (m *Moves) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Fallback) MarshalVT() (dAtA []byte, err error) {
+func (m *PreviousCopy) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -2657,12 +2657,12 @@ func (m *Fallback) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Fallback) MarshalToVT(dAtA []byte) (int, error) {
+func (m *PreviousCopy) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Fallback) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *PreviousCopy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -4575,7 +4575,7 @@ func (m *Intent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Fate) MarshalVT() (dAtA []byte, err error) {
+func (m *TransactionOutcome) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -4588,12 +4588,12 @@ func (m *Fate) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Fate) MarshalToVT(dAtA []byte) (int, error) {
+func (m *TransactionOutcome) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Fate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *TransactionOutcome) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -4748,9 +4748,9 @@ func (m *Store) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x48
 	}
-	if m.WrittenOff {
+	if m.DeclaredDead {
 		i--
-		if m.WrittenOff {
+		if m.DeclaredDead {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -5290,17 +5290,17 @@ func (m *Header) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.FatesForgotten != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.FatesForgotten))
+	if m.TransactionOutcomesForgotten != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TransactionOutcomesForgotten))
 	}
-	if m.FatesOld != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.FatesOld))
+	if m.TransactionOutcomesOld != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TransactionOutcomesOld))
 	}
-	if m.FatesMarked != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.FatesMarked))
+	if m.TransactionOutcomesMarked != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TransactionOutcomesMarked))
 	}
-	if m.FatesMarkedMs != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.FatesMarkedMs))
+	if m.TransactionOutcomesMarkedMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TransactionOutcomesMarkedMs))
 	}
 	if m.Behind {
 		n += 3
@@ -5369,8 +5369,8 @@ func (m *Header) SizeVT() (n int) {
 	if m.VacantPacks != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.VacantPacks))
 	}
-	if m.Fallbacks != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.Fallbacks))
+	if m.PreviousCopies != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PreviousCopies))
 	}
 	if m.SnapshotsIndex != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SnapshotsIndex))
@@ -5570,10 +5570,10 @@ func (m *StagedCommit) SizeVT() (n int) {
 	if m.AskedIndex != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AskedIndex))
 	}
-	if m.VouchedIndex != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.VouchedIndex))
+	if m.VerifiedIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.VerifiedIndex))
 	}
-	if m.Overtaken {
+	if m.SourceChanged {
 		n += 3
 	}
 	if m.HoldingIndex != 0 {
@@ -5754,7 +5754,7 @@ func (m *Moves) SizeVT() (n int) {
 	return n
 }
 
-func (m *Fallback) SizeVT() (n int) {
+func (m *PreviousCopy) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -6485,7 +6485,7 @@ func (m *Intent) SizeVT() (n int) {
 	return n
 }
 
-func (m *Fate) SizeVT() (n int) {
+func (m *TransactionOutcome) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -6550,7 +6550,7 @@ func (m *Store) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.WrittenOff {
+	if m.DeclaredDead {
 		n += 2
 	}
 	if m.Draining {
@@ -7545,9 +7545,9 @@ func (m *Header) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 32:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FatesForgotten", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field TransactionOutcomesForgotten", wireType)
 			}
-			m.FatesForgotten = 0
+			m.TransactionOutcomesForgotten = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -7557,16 +7557,16 @@ func (m *Header) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.FatesForgotten |= uint64(b&0x7F) << shift
+				m.TransactionOutcomesForgotten |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
 		case 33:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FatesOld", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field TransactionOutcomesOld", wireType)
 			}
-			m.FatesOld = 0
+			m.TransactionOutcomesOld = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -7576,16 +7576,16 @@ func (m *Header) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.FatesOld |= uint64(b&0x7F) << shift
+				m.TransactionOutcomesOld |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
 		case 34:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FatesMarked", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field TransactionOutcomesMarked", wireType)
 			}
-			m.FatesMarked = 0
+			m.TransactionOutcomesMarked = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -7595,16 +7595,16 @@ func (m *Header) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.FatesMarked |= uint64(b&0x7F) << shift
+				m.TransactionOutcomesMarked |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
 		case 35:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FatesMarkedMs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field TransactionOutcomesMarkedMs", wireType)
 			}
-			m.FatesMarkedMs = 0
+			m.TransactionOutcomesMarkedMs = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -7614,7 +7614,7 @@ func (m *Header) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.FatesMarkedMs |= uint64(b&0x7F) << shift
+				m.TransactionOutcomesMarkedMs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -8044,9 +8044,9 @@ func (m *Header) UnmarshalVT(dAtA []byte) error {
 			}
 		case 145:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Fallbacks", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field PreviousCopies", wireType)
 			}
-			m.Fallbacks = 0
+			m.PreviousCopies = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -8056,7 +8056,7 @@ func (m *Header) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Fallbacks |= uint64(b&0x7F) << shift
+				m.PreviousCopies |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -9249,9 +9249,9 @@ func (m *StagedCommit) UnmarshalVT(dAtA []byte) error {
 			}
 		case 166:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field VouchedIndex", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field VerifiedIndex", wireType)
 			}
-			m.VouchedIndex = 0
+			m.VerifiedIndex = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -9261,14 +9261,14 @@ func (m *StagedCommit) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.VouchedIndex |= uint64(b&0x7F) << shift
+				m.VerifiedIndex |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
 		case 345:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Overtaken", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field SourceChanged", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -9285,7 +9285,7 @@ func (m *StagedCommit) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.Overtaken = bool(v != 0)
+			m.SourceChanged = bool(v != 0)
 		case 346:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HoldingIndex", wireType)
@@ -10332,7 +10332,7 @@ func (m *Moves) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Fallback) UnmarshalVT(dAtA []byte) error {
+func (m *PreviousCopy) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -10355,10 +10355,10 @@ func (m *Fallback) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Fallback: wiretype end group for non-group")
+			return fmt.Errorf("proto: PreviousCopy: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Fallback: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: PreviousCopy: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -14953,7 +14953,7 @@ func (m *Intent) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Fate) UnmarshalVT(dAtA []byte) error {
+func (m *TransactionOutcome) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -14976,10 +14976,10 @@ func (m *Fate) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Fate: wiretype end group for non-group")
+			return fmt.Errorf("proto: TransactionOutcome: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Fate: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: TransactionOutcome: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -15352,7 +15352,7 @@ func (m *Store) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 8:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field WrittenOff", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field DeclaredDead", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -15369,7 +15369,7 @@ func (m *Store) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.WrittenOff = bool(v != 0)
+			m.DeclaredDead = bool(v != 0)
 		case 9:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Draining", wireType)

@@ -22,7 +22,7 @@ const (
 	raceMark = "\n# It rests on a race"
 
 	coresPerCase, mostAtOnce = 4, 8
-	patience                 = 10 * time.Minute
+	timeout                  = 10 * time.Minute
 )
 
 func TestMain(m *testing.M) {
@@ -72,7 +72,7 @@ func TestEachOpenBugStillShows(t *testing.T) {
 
 // run gives a script a network, mounts and process IDs of its own, so that its faults reach nothing else, and nothing outlives it.
 func run(t *testing.T, script string) string {
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	ctx, cancel := context.WithTimeout(t.Context(), timeout)
 	defer cancel()
 	root, err := filepath.Abs("../..")
 	if err != nil {

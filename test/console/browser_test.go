@@ -59,7 +59,7 @@ func newBrowser(t *testing.T, c *harness.Cluster) *browser {
 	// Chromium's sandbox does not start for root. The pages' own is another thing, and stays.
 	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath("chromium"), chromedp.NoSandbox, chromedp.DisableGPU,
 		chromedp.Env("HOME="+home, "TMPDIR="+home),
-		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"), chromedp.Flag("no-proxy-server", true), chromedp.WSURLReadTimeout(harness.Patience))
+		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"), chromedp.Flag("no-proxy-server", true), chromedp.WSURLReadTimeout(harness.Timeout))
 	ctx, stop := chromedp.NewExecAllocator(context.Background(), options...)
 	t.Cleanup(stop)
 	ctx, stop = chromedp.NewContext(ctx)
@@ -76,7 +76,7 @@ func newBrowser(t *testing.T, c *harness.Cluster) *browser {
 
 // evaluate runs a script as if the user had. It may use $ and $$ for querySelector and querySelectorAll.
 func (b *browser) evaluate(script string) (string, error) {
-	ctx, cancel := context.WithTimeout(b.ctx, harness.Patience)
+	ctx, cancel := context.WithTimeout(b.ctx, harness.Timeout)
 	defer cancel()
 	return chromedp.Run(ctx, chromedp.Evaluate[string](
 		`(async ($, $$) => String(await (`+script+`)))(s => document.querySelector(s), s => [...document.querySelectorAll(s)])`,

@@ -194,7 +194,7 @@ func TestALargeCommitCatchesUpWithARivalThatRewritesItsSourceWithoutPause(t *tes
 			version = outcome.Version
 			done <- err
 		}()
-		for n, began := 0, time.Now(); len(done) == 0 && time.Since(began) < harness.Patience; n++ {
+		for n, began := 0, time.Now(); len(done) == 0 && time.Since(began) < harness.Timeout; n++ {
 			var changes []*varvepb.Change
 			for i := range 1000 {
 				changes = append(changes, text(fmt.Sprintf("a/rival/%03d", i), strings.Repeat("x", n)))

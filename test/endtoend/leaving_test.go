@@ -31,12 +31,12 @@ func contentAt(path string) []byte {
 
 // publish may leave before the answer. Its file must then be absent, or whole and its own.
 func (j leisurelyJob) publish(ctx context.Context, step int, leaves bool) error {
-	path, patience := fmt.Sprint(j.number, "/", step), time.Minute
+	path, timeout := fmt.Sprint(j.number, "/", step), time.Minute
 	if leaves {
-		patience = rand.N(20 * time.Millisecond)
+		timeout = rand.N(20 * time.Millisecond)
 	}
 	rest()
-	waiting, leave := context.WithTimeout(ctx, patience)
+	waiting, leave := context.WithTimeout(ctx, timeout)
 	defer leave()
 	put := client.Put(path, client.Bytes(contentAt(path))).IfAbsent()
 	outcome, err := j.Publish(waiting, "tiles", []client.Change{put}, client.PublishOptions{})

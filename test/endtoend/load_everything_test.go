@@ -165,7 +165,7 @@ func loadInParts(t *testing.T, config load.Config, parts int) *report.Report {
 		generators.Go(func() {
 			var err error
 			config := config
-			config.Part, config.Parts, config.MeetTimeout = part, parts, harness.Patience
+			config.Part, config.Parts, config.MeetTimeout = part, parts, harness.Timeout
 			if reports[part], err = load.Run(t.Context(), config); err != nil {
 				t.Error(err)
 			}

@@ -14,7 +14,7 @@ import (
 	"github.com/tidewater-imaging/varve/test/scene"
 )
 
-// refusalBound is how long a command with the default patience may take to fail: its 15 s of retries, and then
+// refusalBound is how long a command with the default timeout may take to fail: its 15 s of retries, and then
 // one last answer.
 const refusalBound = 15*time.Second + scene.AnswerBound
 

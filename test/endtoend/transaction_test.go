@@ -263,11 +263,11 @@ func TestAStagedPackThatCannotBeMendedIsNotCommittedUntilItCan(t *testing.T) {
 	s.AwaitMap()
 	stop()
 
-	ctx, cancel := context.WithTimeout(t.Context(), harness.Patience)
+	ctx, cancel := context.WithTimeout(t.Context(), harness.Timeout)
 	defer cancel()
 	_, err := handle.Commit(ctx, client.PublishOptions{})
 	if ctx.Err() != nil {
-		t.Fatalf("the commit got no answer of its own in %v: %v", harness.Patience, err)
+		t.Fatalf("the commit got no answer of its own in %v: %v", harness.Timeout, err)
 	}
 	scene.WantCode(t, "a commit with eight stores for nine shards", err, client.Unavailable)
 	defer handle.KeepAlive(t.Context())()

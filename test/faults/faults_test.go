@@ -114,7 +114,7 @@ func (s unmounted) Traits() faults.Traits { return impatient(s.Site) }
 
 func impatient(site faults.Site) faults.Traits {
 	traits := site.Traits()
-	traits.Patience = 30 * time.Second
+	traits.Timeout = 30 * time.Second
 	return traits
 }
 

@@ -170,7 +170,7 @@ func (c *Cluster) awaitListening(name string) {
 	c.t.Helper()
 	node, address := c.processes([]string{name})[0], c.Node(name).Address()
 	listens := func() bool {
-		conn, err := net.DialTimeout("tcp", address, Patience)
+		conn, err := net.DialTimeout("tcp", address, Timeout)
 		return err == nil && conn.Close() == nil
 	}
 	if !await(func() bool { return !node.Alive() || listens() }) || !node.Alive() {

@@ -36,8 +36,8 @@ const (
 	binVariable  = "VARVE_TEST_BIN"
 	logsVariable = "VARVE_TEST_LOGS"
 
-	// Patience bounds the wait for what must happen, but has no promised time. It allows for a busy machine.
-	Patience = child.Patience
+	// Timeout bounds the wait for what must happen, but has no promised time. It allows for a busy machine.
+	Timeout  = child.Timeout
 	pollTime = 20 * time.Millisecond
 )
 
@@ -84,13 +84,13 @@ func Race() bool { return os.Getenv(raceVariable) == "1" }
 // Binary returns the path of "varve" or "varve-lab".
 func Binary(name string) string { return filepath.Join(os.Getenv(binVariable), name) }
 
-// Eventually calls try until it returns nil, and fails the test with its last error once Patience is spent.
+// Eventually calls try until it returns nil, and fails the test with its last error once Timeout is spent.
 func Eventually(t testing.TB, what string, try func() error) {
 	t.Helper()
-	deadline := time.Now().Add(Patience)
+	deadline := time.Now().Add(Timeout)
 	for err := try(); err != nil; err = try() {
 		if time.Now().After(deadline) {
-			t.Fatalf("waited %v for %s: %v", Patience, what, err)
+			t.Fatalf("waited %v for %s: %v", Timeout, what, err)
 		}
 		time.Sleep(pollTime)
 	}

@@ -172,7 +172,7 @@ func (p *Peer) Sizes(namespace uint64) map[Shard]int64 {
 }
 
 func (p *Peer) list(node string, namespace uint64, found func(shard Shard, trashed bool, bytes int64)) error {
-	ctx, cancel := context.WithTimeout(p.t.Context(), Patience)
+	ctx, cancel := context.WithTimeout(p.t.Context(), Timeout)
 	defer cancel()
 	for from := (block.ShardName{Namespace: namespace}); ; from.Serial++ {
 		page, err := p.stores.List(ctx, p.To(node), from, shardsPerPage)
@@ -193,7 +193,7 @@ func (p *Peer) Plant(shard Shard, data []byte) {
 	p.t.Helper()
 	Eventually(p.t, shard.Node+" to take a shard", func() error {
 		done := make(chan error, 1)
-		p.stores.Start(p.t.Context(), p.To(shard.Node), shard.Name, data, Patience, func(err error) { done <- err })
+		p.stores.Start(p.t.Context(), p.To(shard.Node), shard.Name, data, Timeout, func(err error) { done <- err })
 		return <-done
 	})
 }

@@ -32,7 +32,7 @@ func TestALostFileOfABranchIsListedAndHealsThroughSync(t *testing.T) {
 	holder := o.holders("twin")[0]
 	o.Kill(holder)
 	o.awaitProblem("PACKS_LOST", "varve lost")
-	o.Varve("node", "rm", "--force", "--retry-for", harness.Patience.String(), holder).OK(t)
+	o.Varve("node", "rm", "--force", "--retry-for", harness.Timeout.String(), holder).OK(t)
 	wantLost(client.LostFile{Path: "twin", Size: 100, FromVersion: 1}, client.LostFile{Path: "mine", Size: 100, Branch: "work"})
 	o.wantWords(o.Varve("sync", local, "varve://tiles@work/").OK(t).Stdout, `"healed": 1`)
 	wantLost()
@@ -50,7 +50,7 @@ func TestALostFileOfABranchsBaseHealsThroughSync(t *testing.T) {
 	o.Varve("rm", "varve://tiles/based").OK(t)
 	o.Kill(holder)
 	o.awaitProblem("PACKS_LOST", "varve lost")
-	o.Varve("node", "rm", "--force", "--retry-for", harness.Patience.String(), holder).OK(t)
+	o.Varve("node", "rm", "--force", "--retry-for", harness.Timeout.String(), holder).OK(t)
 	harness.Eventually(t, "the list of lost files", func() error {
 		var got []client.LostFile
 		if o.Varve("lost", "tiles").JSON(t, &got); !slices.Equal(got, []client.LostFile{{Path: "based", Size: 100, FromVersion: 1, UntilVersion: 2}}) {

@@ -32,7 +32,7 @@ func TestANodeIsDrainedUnderLoadAndRemovedAndItsNameJoinsAgain(t *testing.T) {
 	o.Varve("node", "drain", "--cancel", leaver).OK(t)
 	o.awaitState(leaver, "up")
 
-	o.Varve("node", "drain", "--timeout", harness.Patience.String(), leaver).OK(t)
+	o.Varve("node", "drain", "--timeout", harness.Timeout.String(), leaver).OK(t)
 	o.Varve("node", "rm", leaver).OK(t)
 	o.AwaitEnd(leaver)
 	o.wantWords(o.Log(leaver), "has been removed")
@@ -57,7 +57,7 @@ func TestANodeIsDrainedUnderLoadAndRemovedAndItsNameJoinsAgain(t *testing.T) {
 func TestADrainMayShrinkTheRootButLeavesEveryGroupThreeVoters(t *testing.T) {
 	o := newOperator(t, 5, client.Settings{Protection: "replicated", Copies: 2})
 	for _, name := range []string{"n1", "n2"} {
-		o.Varve("node", "drain", "--timeout", harness.Patience.String(), name).OK(t)
+		o.Varve("node", "drain", "--timeout", harness.Timeout.String(), name).OK(t)
 	}
 	o.wantWords(o.Varve("node", "drain", "n3").Fails(t, client.Conflict), "(root)", "tiles (3 replicas)")
 	o.awaitOkToStop("n1")
@@ -76,7 +76,7 @@ func TestANodeThatStaysDownIsWrittenOffUntilItReturnsAndNeverReturnsOnceRemoved(
 
 	o.awaitOkToStop(away)
 	o.Stop(away)
-	o.Varve("node", "rm", "--retry-for", harness.Patience.String(), away).OK(t)
+	o.Varve("node", "rm", "--retry-for", harness.Timeout.String(), away).OK(t)
 	o.Varve("node", "rm", away).Fails(t, client.NotFound)
 	command := o.Node(away).Command
 	if again := harness.Run(t, harness.Command{Args: command[1:]}); again.Exit != 1 {
@@ -240,8 +240,8 @@ func TestStatusNamesTheVoterThatTheRootWaitsForAndRemovingItEndsTheWait(t *testi
 	o.Restart("n1", "n2")
 	o.awaitProblem("GROUP_WAITING", "(root) for n3")
 	o.awaitProblem("GROUP_WAITING", "tiles for n3")
-	o.wantWords(o.Varve("node", "rm", "--retry-for", harness.Patience.String(), "n3").Fails(t, client.Conflict), "under four machines", "--force")
-	o.wantWords(o.Varve("node", "rm", "--force", "--retry-for", harness.Patience.String(), "n3").OK(t).Stdout, "under four machines")
+	o.wantWords(o.Varve("node", "rm", "--retry-for", harness.Timeout.String(), "n3").Fails(t, client.Conflict), "under four machines", "--force")
+	o.wantWords(o.Varve("node", "rm", "--force", "--retry-for", harness.Timeout.String(), "n3").OK(t).Stdout, "under four machines")
 	harness.Eventually(t, "the namespace to serve", func() error { return o.check("", "file", o.content("file", 1000)) })
 	o.must(o.put("next", o.content("next", 1000)))
 }

@@ -116,7 +116,7 @@ func (s *busySpace) restart(t *testing.T, peer *harness.Peer, node, after string
 		_, err := peer.Ask(node, id, &pb.Query{Ref: client.VersionRef(version), Op: &pb.Query_List{List: &pb.List{}}})
 		return err == nil
 	}
-	awaitLong(t, "the replica to catch up", patience, func() bool { return has(s.describe(t).Head - uint64(*commitRate)) })
+	awaitLong(t, "the replica to catch up", timeout, func() bool { return has(s.describe(t).Head - uint64(*commitRate)) })
 	checkRestart(t, s.cluster, node, after, began)
 }
 
@@ -167,12 +167,12 @@ func TestScaleANamespaceOfTenMillionFilesMovesAndRestartsUnderLoad(t *testing.T)
 
 // move has a follower's replica sent to the spare node.
 func (s *busySpace) move(t *testing.T) {
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	ctx, cancel := context.WithTimeout(t.Context(), timeout)
 	defer cancel()
 	from, leader := s.follower(t), s.describe(t).Leader
 	cpu, before := cpuOf(s.cluster, leader), s.describe(t).Replicas
 	must(t, s.DrainNode(ctx, from))
-	awaitLong(t, "the move", patience, func() bool { return !slices.Contains(s.describe(t).Replicas, from) })
+	awaitLong(t, "the move", timeout, func() bool { return !slices.Contains(s.describe(t).Replicas, from) })
 	for _, node := range s.describe(t).Replicas {
 		if !slices.Contains(before, node) {
 			snapshots := strings.Count(s.cluster.Log(node), fmt.Sprintf("arrived\" group=%d ", s.describe(t).ID))

@@ -23,7 +23,7 @@ const (
 
 	namespace      = "measured"
 	filesPerCommit = 1000
-	patience       = 10 * time.Minute
+	timeout        = 10 * time.Minute
 )
 
 // space is a namespace with a cluster to itself, so that no other's rows share its tables.
@@ -106,8 +106,8 @@ func (s *space) describe(t *testing.T) client.Namespace {
 func (s *space) await(t *testing.T, what string, reached func(client.Namespace) bool) {
 	t.Helper()
 	for start := time.Now(); !reached(s.describe(t)); time.Sleep(50 * time.Millisecond) {
-		if time.Since(start) > patience {
-			t.Fatalf("waited %v for %s, and the namespace is %+v", patience, what, s.describe(t))
+		if time.Since(start) > timeout {
+			t.Fatalf("waited %v for %s, and the namespace is %+v", timeout, what, s.describe(t))
 		}
 	}
 }

@@ -112,7 +112,7 @@ func (d *diary) strike(b blow) (others []seat) {
 // noticed reports whether a node speaks of damage, from some place in its log on.
 func (d *diary) noticed(name string, from int) bool {
 	words := regexp.MustCompile(`damaged|forgotten|cannot be believed`)
-	for began := time.Now(); time.Since(began) < stretched(entryPatience); time.Sleep(50 * time.Millisecond) {
+	for began := time.Now(); time.Since(began) < stretched(entryTimeout); time.Sleep(50 * time.Millisecond) {
 		if words.MatchString(d.Log(name)[from:]) {
 			return true
 		}

@@ -227,7 +227,7 @@ func (d *diary) awaitSeats() (seats []seat) {
 
 // has asks one replica about a page. A page is one block at most.
 func (d *diary) has(ctx context.Context, s seat, p page) error {
-	ctx, cancel := context.WithTimeout(ctx, questionPatience)
+	ctx, cancel := context.WithTimeout(ctx, questionTimeout)
 	defer cancel()
 	places, err := d.peer.PlacesOn(ctx, s.id, d.ns.ID, p.version, p.path)
 	if err != nil {

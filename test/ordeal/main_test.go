@@ -35,10 +35,10 @@ func stretched(d time.Duration) time.Duration { return time.Duration(float64(d) 
 // await is harness.Eventually for what takes longer with more data, and is too dear to ask about very often.
 func await(t *testing.T, what string, try func() error) {
 	t.Helper()
-	began, patience := time.Now(), stretched(harness.Patience)
+	began, timeout := time.Now(), stretched(harness.Timeout)
 	for err := try(); err != nil; err = try() {
-		if time.Since(began) > patience {
-			t.Fatalf("waited %v for %s: %v", patience, what, err)
+		if time.Since(began) > timeout {
+			t.Fatalf("waited %v for %s: %v", timeout, what, err)
 		}
 		time.Sleep(min(20*time.Millisecond+time.Since(began)/20, time.Second))
 	}

@@ -13,9 +13,9 @@ import (
 )
 
 const (
-	// questionPatience keeps questions coming while the cluster cannot answer.
-	questionPatience = 3 * time.Second
-	questionGap      = 400 * time.Millisecond
+	// questionTimeout keeps questions coming while the cluster cannot answer.
+	questionTimeout = 3 * time.Second
+	questionGap     = 400 * time.Millisecond
 )
 
 // question asks one gateway something that depends on a page which was acknowledged before. It returns a client's
@@ -82,7 +82,7 @@ func (d *diary) interrogate() (finish func()) {
 				for ; ctx.Err() == nil; time.Sleep(questionGap) {
 					_, last := owed.Load(key)
 					known := d.newest()
-					attempt, end := context.WithTimeout(ctx, questionPatience)
+					attempt, end := context.WithTimeout(ctx, questionTimeout)
 					err := ask(attempt, c, known)
 					if err == nil && last {
 						owed.Delete(key)

@@ -145,7 +145,7 @@ func leaderDiesBeforeTheReading(r *race) error {
 	hangUp := r.orders.ReleaseKeepingLinks()
 	defer hangUp()
 	wrote := false
-	for began := time.Now(); time.Since(began) <= stretched(entryPatience); time.Sleep(20 * time.Millisecond) {
+	for began := time.Now(); time.Since(began) <= stretched(entryTimeout); time.Sleep(20 * time.Millisecond) {
 		if len(calls.Caught()) > 0 {
 			return nil
 		}

@@ -134,7 +134,7 @@ func blockIsBeingRead(r *race, receipts *harness.Trap) error {
 		return m.From == gateway && m.Kind == kindGet &&
 			slices.ContainsFunc(r.before, func(shard harness.Shard) bool { return bytes.Contains(m.Request, shard.Name.Append(nil)) })
 	}
-	// Otherwise the shards could outlast the gateway's patience.
+	// Otherwise the shards could outlast the gateway's timeout.
 	await(r.t, "the upload's lease to end", func() error { return unless(!r.leaseIsOpen(r.before[0]), "it is open") })
 	fetches, answers := r.Hold(r.t, harness.Requests, isFetch), r.Watch(r.t, harness.Answers, isFetch)
 	read := make(chan error, 1)

@@ -32,7 +32,7 @@ const (
 	raceFileBytes      = 30_000
 	maxPlacings        = 100
 	// An entry follows its receipts at once. If none has come by then, the leader had given up on them.
-	entryPatience = 5 * time.Second
+	entryTimeout = 5 * time.Second
 )
 
 // work is repair or re-coding. In both, a leader sends a store an order; the store reads, writes new shards and answers
@@ -180,7 +180,7 @@ func (r *race) propose(receipts *harness.Trap) (missed error) {
 
 func sprung(trap *harness.Trap, otherwise string) error {
 	for began := time.Now(); len(trap.Caught()) == 0; time.Sleep(time.Millisecond) {
-		if time.Since(began) > stretched(entryPatience) {
+		if time.Since(began) > stretched(entryTimeout) {
 			return errors.New(otherwise)
 		}
 	}

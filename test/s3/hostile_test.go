@@ -114,7 +114,7 @@ func (u user) open(line string, size int) net.Conn {
 
 // await reads the answer, and needs the door to have hung up after it.
 func await(conn net.Conn) answer {
-	_ = conn.SetReadDeadline(time.Now().Add(time.Minute + harness.Patience))
+	_ = conn.SetReadDeadline(time.Now().Add(time.Minute + harness.Timeout))
 	text, err := io.ReadAll(conn)
 	response, parseErr := http.ReadResponse(bufio.NewReader(bytes.NewReader(text)), nil)
 	if os.IsTimeout(err) || parseErr != nil {

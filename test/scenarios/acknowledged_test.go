@@ -48,7 +48,7 @@ func corruptMinority(t *testing.T, harm func(data []byte, offset int)) {
 	heal()
 	s.Restart(harmed...)
 
-	// Each refusal takes a gateway's whole patience, in which several elections could be held.
+	// Each refusal takes a gateway's whole timeout, in which several elections could be held.
 	for _, gateway := range []string{behind[0], harmed[0]} {
 		answer := s.Through(gateway).Get("tiles/saved/0")
 		if err := answer.Failure(); err != nil || !bytes.Equal(answer.Body, tile("saved", 0)) {

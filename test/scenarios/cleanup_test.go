@@ -110,7 +110,7 @@ func (d doubtful) wantWhole() {
 	if shown := d.shown(); shown != d.files {
 		d.T.Fatalf("%s has %d of its %d files", d.folder, shown, d.files)
 	}
-	// The first and the last lie in different pieces of a spill.
+	// The first and the last lie in different pieces of an implicit transaction.
 	for _, i := range []int{0, d.files - 1} {
 		d.WantKept(d.Layout("", d.path(i)))
 		scene.WantFile(d.T, d.C, "tiles/"+d.path(i), scene.Content(d.path(i), 100))

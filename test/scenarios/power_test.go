@@ -74,7 +74,7 @@ func powerLoss(t *testing.T) {
 		r.addresses, r.disks = append(r.addresses, fmt.Sprint("127.0.0.1:", port+i)), append(r.disks, disktest.New())
 	}
 	r.powerOn()
-	c, err := client.New(client.Config{Endpoints: r.addresses[:1], RetryBudget: harness.Patience})
+	c, err := client.New(client.Config{Endpoints: r.addresses[:1], RetryBudget: harness.Timeout})
 	must(t, err)
 	defer c.Close()
 	_, err = c.Init(t.Context(), client.InitOptions{Force: true})

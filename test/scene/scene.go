@@ -95,7 +95,7 @@ func (s *Scene) Endpoint() string { return s.Node(s.Gateway).Endpoint }
 
 // Call repeats a request, which must be safe to repeat, for as long as the answers settle nothing.
 func (s *Scene) Call(method string, request, response proto.Message) error {
-	for deadline := time.Now().Add(harness.Patience); ; time.Sleep(10 * time.Millisecond) {
+	for deadline := time.Now().Add(harness.Timeout); ; time.Sleep(10 * time.Millisecond) {
 		err := Call(s.T, s.Endpoint(), method, request, response)
 		e, _ := errors.AsType[*client.Error](err)
 		if !Unsettled(err) && !e.GetInProgress() || time.Now().After(deadline) {

@@ -161,7 +161,7 @@ func (n namespace) wantMirroredByBothBuilds(stage string) {
 
 func (s *site) wantShutOut(binary, node, words string) {
 	s.t.Helper()
-	ctx, cancel := context.WithTimeout(s.t.Context(), harness.Patience)
+	ctx, cancel := context.WithTimeout(s.t.Context(), harness.Timeout)
 	defer cancel()
 	output, err := exec.CommandContext(ctx, binary, s.Node(node).Command[1:]...).CombinedOutput()
 	if err == nil || ctx.Err() != nil || !strings.Contains(string(output), words) {

@@ -16,8 +16,8 @@ import (
 const (
 	ms     = time.Millisecond
 	target = 30 * ms
-	// clientPatience is how long the client library tries.
-	clientPatience = 15 * time.Second
+	// clientTimeout is how long the client library tries.
+	clientTimeout = 15 * time.Second
 )
 
 // world is one gateway, in simulated time, before a server that does one thing at a time and lies some way off.
@@ -77,7 +77,7 @@ func (w *world) offer(f Flow, jobs, perSecond int, y *tally) *tally {
 		w.jobs.Go(func() {
 			for range arrivals {
 				for began := time.Now(); ctx.Err() == nil && !w.attempt(f, y); {
-					if time.Since(began) > clientPatience {
+					if time.Since(began) > clientTimeout {
 						y.starved.Store(true)
 					}
 				}

@@ -41,9 +41,9 @@ func NewShares(what string, limitBytes int64) *Shares {
 	return &Shares{what: what, freeBytes: limitBytes, heldBytes: map[Flow]int64{}}
 }
 
-// Take adds to what a flow holds. It waits for up to `patience`, and a flow that waits holds up no other.
-func (s *Shares) Take(ctx context.Context, f Flow, bytes int64, patience time.Duration) error {
-	w, err := s.takeOrQueue(f, bytes, patience > 0)
+// Take adds to what a flow holds. It waits for up to `timeout`, and a flow that waits holds up no other.
+func (s *Shares) Take(ctx context.Context, f Flow, bytes int64, timeout time.Duration) error {
+	w, err := s.takeOrQueue(f, bytes, timeout > 0)
 	if w == nil {
 		return err
 	}
@@ -51,7 +51,7 @@ func (s *Shares) Take(ctx context.Context, f Flow, bytes int64, patience time.Du
 	case <-w.granted:
 		return nil
 	case <-ctx.Done():
-	case <-time.After(patience):
+	case <-time.After(timeout):
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -37,11 +37,11 @@ func IsTransaction(ref string) bool { return strings.HasPrefix(ref, TransactionP
 // AnyBranch stands, among a mirror's ended branches, for those that its source has not told of.
 const AnyBranch = "*"
 
-// SpillPrefix begins the ref under which a gateway stages a large commit. No address can hold it.
-const SpillPrefix = "_spill-"
+// ImplicitPrefix begins the ref under which a gateway stages a large commit. No address can hold it.
+const ImplicitPrefix = "_spill-"
 
-// IsSpill reports whether ref is meant as a spill's.
-func IsSpill(ref string) bool { return strings.HasPrefix(ref, SpillPrefix) }
+// IsImplicit reports whether ref is meant as an implicit transaction's.
+func IsImplicit(ref string) bool { return strings.HasPrefix(ref, ImplicitPrefix) }
 
 // IsName reports whether ref is just the name of a snapshot or a branch.
 func IsName(ref string) bool {

@@ -45,9 +45,9 @@ func (n *Net) Go(to Peer, lane Lane, kind Kind, m Message, timeout time.Duration
 	n.start(route{to, lane}, kind, m, call{done: done, deadline: time.Now().Add(timeout)})
 }
 
-// Attempt is Go for a call that is to stay open if it is slow. After `patience`, done's error is the *Pending that stands for it.
-func (n *Net) Attempt(to Peer, lane Lane, kind Kind, m Message, patience time.Duration, done func(response []byte, err error)) {
-	n.start(route{to, lane}, kind, m, call{done: done, deadline: time.Now().Add(patience), stays: true})
+// Attempt is Go for a call that is to stay open if it is slow. After `timeout`, done's error is the *Pending that stands for it.
+func (n *Net) Attempt(to Peer, lane Lane, kind Kind, m Message, timeout time.Duration, done func(response []byte, err error)) {
+	n.start(route{to, lane}, kind, m, call{done: done, deadline: time.Now().Add(timeout), stays: true})
 }
 
 func (n *Net) start(r route, kind Kind, m Message, c call) {

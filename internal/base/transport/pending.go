@@ -41,13 +41,13 @@ func (n *Net) Begin(to Peer, lane Lane, kind Kind, m Message) (*Pending, error) 
 	return p, nil
 }
 
-// Wait returns what Call would. If ctx or the patience ends first, the error is ErrPending, and the call can be waited for again.
+// Wait returns what Call would. If ctx or the timeout ends first, the error is ErrPending, and the call can be waited for again.
 // So it is if the node becomes a suspect meanwhile.
-func (p *Pending) Wait(ctx context.Context, patience time.Duration) ([]byte, error) {
+func (p *Pending) Wait(ctx context.Context, timeout time.Duration) ([]byte, error) {
 	const lookEvery = 100 * time.Millisecond
-	r, deadline := p.link.remote, time.Now().Add(patience)
+	r, deadline := p.link.remote, time.Now().Add(timeout)
 	heard, suspected := r.heard.Load(), r.suspect.Load()
-	timer := time.NewTimer(min(patience, lookEvery))
+	timer := time.NewTimer(min(timeout, lookEvery))
 	defer timer.Stop()
 	var why error
 	for why == nil {

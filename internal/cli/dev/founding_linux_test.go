@@ -25,7 +25,7 @@ func processIn(dir string) (pid int) {
 	return pid
 }
 
-// A pause stands in for a slow disk. It outlasts the client's patience with a silent node.
+// A pause stands in for a slow disk. It outlasts the client's timeout for a silent node.
 func TestAFoundingThatIsAnsweredLateStillStartsTheCluster(t *testing.T) {
 	binary, dir := filepath.Join(t.TempDir(), "varve"), t.TempDir()
 	if out, err := exec.Command("go", "build", "-o", binary, "../../../cmd/varve").CombinedOutput(); err != nil {

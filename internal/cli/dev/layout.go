@@ -58,7 +58,7 @@ func settleLayout(ctx context.Context, config Config) (layout, error) {
 	return plan, plan.check(ctx, dyingTime)
 }
 
-func (l layout) check(ctx context.Context, patience time.Duration) error {
+func (l layout) check(ctx context.Context, timeout time.Duration) error {
 	switch {
 	case l.Format != layoutFormat:
 		return errs.New(errs.Invalid, "%s has format %d, and this program reads only format %d", layoutFile, l.Format, layoutFormat)
@@ -67,7 +67,7 @@ func (l layout) check(ctx context.Context, patience time.Duration) error {
 	case l.Port < 1 || l.Port > math.MaxUint16+1-l.Nodes:
 		return errs.New(errs.Invalid, "there are not %d ports from %d on", l.Nodes, l.Port)
 	}
-	deadline := time.Now().Add(patience)
+	deadline := time.Now().Add(timeout)
 	for _, address := range l.addresses() {
 		for err := tryListen(ctx, address); err != nil; err = tryListen(ctx, address) {
 			if !time.Now().Before(deadline) {

@@ -18,9 +18,9 @@ import (
 )
 
 const (
-	pollTime      = 20 * time.Millisecond
-	readyTimeout  = 3 * time.Minute
-	addedPatience = 8 * time.Second
+	pollTime     = 20 * time.Millisecond
+	readyTimeout = 3 * time.Minute
+	addedTimeout = 8 * time.Second
 	// launchTime is how long a `varve dev &` just before a command may take to claim its directory.
 	launchTime = time.Second
 )
@@ -41,7 +41,7 @@ func awaitReady(ctx context.Context, config Config, identity *trust.Identity, no
 		switch {
 		case lack == "":
 			return nil
-		case slices.Contains(others, nil) && !slices.Contains(standings, nil) && time.Since(began) > addedPatience:
+		case slices.Contains(others, nil) && !slices.Contains(standings, nil) && time.Since(began) > addedTimeout:
 			config.say("The cluster may be waiting for nodes that were added by hand (%s). Start them, or see `varve status`.", strings.Join(added, ", "))
 			return nil
 		case !slices.ContainsFunc(standings, func(s *membershippb.Standing) bool { return s == nil || s.ClusterId != "" }):

@@ -123,7 +123,7 @@ func TestAKeyInUseNeverWaitsForTheRootBeItUpOrDown(t *testing.T) {
 			}
 			time.Sleep(time.Hour)
 			began := time.Now()
-			if wantCode(t, write("K"), ""); time.Since(began) > stalePatience {
+			if wantCode(t, write("K"), ""); time.Since(began) > staleTimeout {
 				t.Errorf("the first request in an hour waited %v", time.Since(began))
 			}
 		})

@@ -53,7 +53,7 @@ func (n *news) lapsed() bool {
 
 // askGateways goes on from a start until there is word from the root, which as a rule comes before the first question.
 func (g *Guard) askGateways(ctx context.Context) {
-	for pause := stalePatience; ; pause = min(2*pause, askEvery) {
+	for pause := staleTimeout; ; pause = min(2*pause, askEvery) {
 		if background.Sleep(ctx, pause); ctx.Err() != nil || g.news.heardAt.Load() != nil || g.news.whole.Load() && !g.LastWord().IsZero() {
 			return
 		}

@@ -67,7 +67,7 @@ func TestAGatewayOpensNoNamespaceAfterAnHourWithoutTheRootOrARestart(t *testing.
 		expect(guard, errs.Unavailable)
 		wantCode(t, downloading.May(ctx, Read, "tiles"), errs.Unavailable)
 		root.setDown(false)
-		time.Sleep(refusalPatience)
+		time.Sleep(refusalTimeout)
 		expect(guard, "")
 	})
 }

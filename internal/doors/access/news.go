@@ -14,9 +14,9 @@ const (
 	// After staleAfter without asking, as when the gateway has been idle or paused, a request waits for the answer.
 	staleAfter = 8 * time.Second
 	// That wait is all that a root which is down costs a request, once the node has been up for as long.
-	stalePatience = 250 * time.Millisecond
+	staleTimeout = 250 * time.Millisecond
 	// A request that would otherwise be refused waits longer.
-	refusalPatience = 2 * time.Second
+	refusalTimeout = 2 * time.Second
 	// askGap bounds the work that refused requests can make for the root.
 	askGap = 100 * time.Millisecond
 )
@@ -49,12 +49,12 @@ type question struct {
 
 // keepUp costs one look at the clock, unless the map is due to be checked.
 func (n *news) keepUp(ctx context.Context) {
-	age, patience := staleAfter, stalePatience
+	age, timeout := staleAfter, staleTimeout
 	if at := n.askedAt.Load(); at != nil {
 		age = time.Since(*at)
 	} else if time.Since(n.started) < staleAfter {
 		// The map is from the node's disk, and of any age, and no link is open yet.
-		patience = refusalPatience
+		timeout = refusalTimeout
 	}
 	if age < askEvery {
 		return
@@ -66,7 +66,7 @@ func (n *news) keepUp(ctx context.Context) {
 	q := n.current
 	n.mu.Unlock()
 	if age >= staleAfter {
-		q.await(ctx, patience-time.Since(q.began))
+		q.await(ctx, timeout-time.Since(q.began))
 	}
 }
 
@@ -83,14 +83,14 @@ func (n *news) catchUp(ctx context.Context) bool {
 		n.next = q
 	}
 	n.mu.Unlock()
-	return q.await(ctx, refusalPatience)
+	return q.await(ctx, refusalTimeout)
 }
 
 // begin needs the lock.
 func (n *news) begin(q *question) {
 	q.began, n.current, n.next = time.Now(), q, nil
 	go func() {
-		ctx, cancel := context.WithTimeout(context.Background(), refusalPatience)
+		ctx, cancel := context.WithTimeout(context.Background(), refusalTimeout)
 		defer cancel()
 		_, err := n.root.Refresh(ctx)
 		if q.answered = err == nil; q.answered {
@@ -107,8 +107,8 @@ func (n *news) begin(q *question) {
 	}()
 }
 
-func (q *question) await(ctx context.Context, patience time.Duration) (answered bool) {
-	timer := time.NewTimer(patience)
+func (q *question) await(ctx context.Context, timeout time.Duration) (answered bool) {
+	timer := time.NewTimer(timeout)
 	defer timer.Stop()
 	select {
 	case <-q.ended:

@@ -15,13 +15,13 @@ import (
 
 const (
 	// A client that moves no bytes for this long is dropped, since it holds a gateway's memory.
-	clientPatience  = 60 * time.Second
+	clientTimeout   = 60 * time.Second
 	writeChunkBytes = 1 << 20
-	// A client has stalled if it keeps a door waiting for stallPatience over one stride of its body, or of the reply.
-	stallPatience = 4 * time.Second
-	strideBytes   = 256 << 10
-	// leftoverPatience is for the rest of a body that nobody wants.
-	leftoverPatience = 2 * time.Second
+	// A client has stalled if it keeps a door waiting for stallTimeout over one stride of its body, or of the reply.
+	stallTimeout = 4 * time.Second
+	strideBytes  = 256 << 10
+	// leftoverTimeout is for the rest of a body that nobody wants.
+	leftoverTimeout = 2 * time.Second
 	// drainBytes covers what the client library sends without asking first.
 	drainBytes = 2 << 20
 )
@@ -30,7 +30,7 @@ const (
 // connection again, and would do so for as long as the client likes.
 func LimitLeftovers(w http.ResponseWriter, r *http.Request) {
 	if r.ContentLength != 0 {
-		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(leftoverPatience))
+		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(leftoverTimeout))
 	}
 }
 
@@ -77,7 +77,7 @@ func (p *Reader) Read(buffer []byte) (int, error) {
 		return p.body.Read(buffer)
 	}
 	began := time.Now()
-	_ = p.control.SetReadDeadline(began.Add(clientPatience))
+	_ = p.control.SetReadDeadline(began.Add(clientTimeout))
 	p.watch()
 	n, err := p.body.Read(buffer)
 	if dropped := p.unwatch(); dropped != nil {
@@ -100,9 +100,9 @@ func (p *Reader) watch() {
 	switch p.reading = p.Stalled != nil; {
 	case !p.reading:
 	case p.timer == nil:
-		p.timer = time.AfterFunc(stallPatience-p.waited, p.stall)
+		p.timer = time.AfterFunc(stallTimeout-p.waited, p.stall)
 	default:
-		p.timer.Reset(stallPatience - p.waited)
+		p.timer.Reset(stallTimeout - p.waited)
 	}
 }
 
@@ -125,7 +125,7 @@ func (p *Reader) stall() {
 	if p.dropped = p.Stalled(); p.dropped != nil {
 		_ = p.control.SetReadDeadline(time.Now())
 	} else {
-		p.timer.Reset(stallPatience / 8)
+		p.timer.Reset(stallTimeout / 8)
 	}
 }
 
@@ -140,7 +140,7 @@ func ReadFailure(err error) error {
 	case errs.Code(err) != "":
 		return err
 	case errors.Is(err, os.ErrDeadlineExceeded):
-		return errs.New(errs.Unavailable, stalled+" for %v; nothing was applied", clientPatience)
+		return errs.New(errs.Unavailable, stalled+" for %v; nothing was applied", clientTimeout)
 	case errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF):
 		return errs.New(errs.Invalid, "the body was cut short; nothing was applied")
 	}
@@ -164,7 +164,7 @@ func WriterUnless(w http.ResponseWriter, wanted func() bool) io.Writer {
 func (p patientWriter) Write(data []byte) (written int, err error) {
 	for written < len(data) && err == nil {
 		var n int
-		_ = http.NewResponseController(p.w).SetWriteDeadline(time.Now().Add(clientPatience))
+		_ = http.NewResponseController(p.w).SetWriteDeadline(time.Now().Add(clientTimeout))
 		if rest := data[written:]; p.wanted != nil && len(data) > smallReplyBytes {
 			n, err = p.writeWatched(rest[:min(strideBytes, len(rest))])
 		} else {
@@ -180,13 +180,13 @@ func (p patientWriter) writeWatched(stride []byte) (int, error) {
 	var timer *time.Timer
 	ended := false
 	mu.Lock()
-	timer = time.AfterFunc(stallPatience, func() {
+	timer = time.AfterFunc(stallTimeout, func() {
 		mu.Lock()
 		defer mu.Unlock()
 		if ended {
 			return
 		}
-		if timer.Reset(stallPatience / 8); p.wanted() {
+		if timer.Reset(stallTimeout / 8); p.wanted() {
 			_ = http.NewResponseController(p.w).SetWriteDeadline(time.Now())
 		}
 	})

@@ -14,8 +14,8 @@ const (
 	replyBytesHeld  = 48 << 20
 	// A reply that can end early takes one of so many parts of its key's room.
 	roomParts = 8
-	// roomPatience is as long as a download waits for its memory.
-	roomPatience = 8 * time.Second
+	// roomTimeout is as long as a download waits for its memory.
+	roomTimeout = 8 * time.Second
 )
 
 // Replies bounds the memory of one door's replies that have been made, and that their clients have not taken yet.
@@ -34,12 +34,12 @@ func (r *Replies) Hold(ctx context.Context, key string, bytes int) (release func
 	return r.hold(ctx, key, bytes, 0)
 }
 
-func (r *Replies) hold(ctx context.Context, key string, bytes int, patience time.Duration) (release func(), err error) {
+func (r *Replies) hold(ctx context.Context, key string, bytes int, timeout time.Duration) (release func(), err error) {
 	if bytes <= smallReplyBytes {
 		return func() {}, nil
 	}
 	flow, weight := admission.Flow{Key: key}, int64(min(bytes, replyBytesHeld*3/4))
-	if err := r.shares.Take(ctx, flow, weight, patience); err != nil {
+	if err := r.shares.Take(ctx, flow, weight, timeout); err != nil {
 		return nil, err
 	}
 	return func() { r.shares.Give(flow, weight) }, nil
@@ -64,7 +64,7 @@ func (r *Replies) write(w http.ResponseWriter, body []byte, begin func()) {
 
 // SendInTurn is for a reply that Send has refused. It waits for that much room, holding nothing, and only then makes the reply anew.
 func (r *Replies) SendInTurn(ctx context.Context, key string, w http.ResponseWriter, bytes int, remake func() (body []byte, begin func(), err error)) error {
-	release, err := r.hold(ctx, key, bytes, roomPatience)
+	release, err := r.hold(ctx, key, bytes, roomTimeout)
 	if err != nil {
 		return err
 	}

@@ -20,9 +20,9 @@ import (
 // The ETag of an object that came in parts, or through another door, is no MD5. A tool that compares sums then asks for the object's head,
 // to find one in its metadata, and without that takes any two files of one size for equal. So the door works it out for such a tool.
 const (
-	// A sum that takes longer than md5Patience goes on, and the next attempt waits for the same one.
-	md5Patience = time.Minute
-	md5sAtOnce  = 256
+	// A sum that takes longer than md5Timeout goes on, and the next attempt waits for the same one.
+	md5Timeout = time.Minute
+	md5sAtOnce = 256
 	// The sums are kept in two generations of this size.
 	md5sKept = 1 << 15
 )
@@ -65,7 +65,7 @@ func (m *md5s) await(ctx context.Context, key, contents string, work func(contex
 			return sum, nil
 		}
 		ctx := context.WithoutCancel(ctx)
-		if err := m.places.Take(ctx, admission.Flow{Key: key}, 1, md5Patience/2); err != nil {
+		if err := m.places.Take(ctx, admission.Flow{Key: key}, 1, md5Timeout/2); err != nil {
 			return "", err
 		}
 		defer m.places.Give(admission.Flow{Key: key}, 1)
@@ -80,7 +80,7 @@ func (m *md5s) await(ctx context.Context, key, contents string, work func(contex
 		sum, _ := result.Val.(string)
 		return sum, result.Err
 	case <-ctx.Done():
-	case <-time.After(md5Patience):
+	case <-time.After(md5Timeout):
 	}
 	return "", errs.New(errs.Overloaded, "the object's MD5 is still being worked out; ask again")
 }

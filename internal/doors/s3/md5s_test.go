@@ -17,7 +17,7 @@ func TestASumThatOutlastsItsRequestServesTheNext(t *testing.T) {
 			defer cancel()
 			return sums.await(ctx, "lab", "large", func(ctx context.Context) (string, error) {
 				runs++
-				time.Sleep(md5Patience * 3 / 2)
+				time.Sleep(md5Timeout * 3 / 2)
 				return "sum", ctx.Err()
 			})
 		}

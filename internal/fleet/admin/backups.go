@@ -12,22 +12,22 @@ import (
 )
 
 const (
-	// backupPatience lets a backup that is current have its next turns.
-	backupPatience = 4 * backup.DefaultEvery
-	backupsBehind  = "no other store has a current backup of these namespaces, so a recovery could still need it"
+	// backupTimeout lets a backup that is current have its next turns.
+	backupTimeout = 4 * backup.DefaultEvery
+	backupsBehind = "no other store has a current backup of these namespaces, so a recovery could still need it"
 )
 
 // backupsNeeding names the namespaces whose backups may still need some nodes, although their rows did not when they were counted.
 // It leaves out those that could not count.
 func (f *Fleet) backupsNeeding(ctx context.Context, m *cluster.Map, nodes leavers, counts []finding[*pb.Counted]) (names []string) {
 	var counted []*clusterpb.Namespace
-	applied, until := map[uint64]uint64{}, time.Now().Add(backupPatience)
+	applied, until := map[uint64]uint64{}, time.Now().Add(backupTimeout)
 	for _, c := range counts {
 		counted, applied[c.ns.Id] = appendIf(c.err == nil, counted, c.ns), c.answer.Applied
 	}
-	for _, found := range askAll(ctx, orderPatience, m, counted, func(ctx context.Context, ns *clusterpb.Namespace) (needs bool, _ error) {
+	for _, found := range askAll(ctx, orderTimeout, m, counted, func(ctx context.Context, ns *clusterpb.Namespace) (needs bool, _ error) {
 		for ; ; background.Sleep(ctx, applyPoll) {
-			asking, cancel := context.WithTimeout(ctx, syncPatience)
+			asking, cancel := context.WithTimeout(ctx, syncTimeout)
 			needs = !backup.CanDoWithout(asking, f.net, f.maps.Map(), ns.Id, applied[ns.Id], nodes.has)
 			if cancel(); !needs || ctx.Err() != nil || time.Now().After(until) {
 				return needs, nil

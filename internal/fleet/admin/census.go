@@ -18,12 +18,12 @@ import (
 
 const (
 	// status must be quick, and says so if it is cut short. A question that is acted on may take longer.
-	statusPatience = 3 * time.Second
-	orderPatience  = time.Minute
+	statusTimeout = 3 * time.Second
+	orderTimeout  = time.Minute
 	// A larger cluster is asked more at once: one question for every two nodes.
 	leastAskedAtOnce = 32
-	// secondPatience is all that status waits for the replicas that only confirm a count.
-	secondPatience = time.Second
+	// secondTimeout is all that status waits for the replicas that only confirm a count.
+	secondTimeout = time.Second
 )
 
 // finding is one namespace's answer, or what it had said when it failed.
@@ -34,10 +34,10 @@ type finding[T any] struct {
 }
 
 // askAll puts a question to each of the namespaces, some at a time.
-func askAll[T any](ctx context.Context, patience time.Duration, m *cluster.Map, namespaces []*clusterpb.Namespace,
+func askAll[T any](ctx context.Context, timeout time.Duration, m *cluster.Map, namespaces []*clusterpb.Namespace,
 	ask func(context.Context, *clusterpb.Namespace) (T, error),
 ) []finding[T] {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	findings := make([]finding[T], len(namespaces))
 	var work errgroup.Group
@@ -95,13 +95,13 @@ func (f *Fleet) count(ctx context.Context, ns *clusterpb.Namespace, c census) (*
 	return answer.Counted, node, nil
 }
 
-func (f *Fleet) countAll(ctx context.Context, patience time.Duration, m *cluster.Map, c census) []finding[*pb.Counted] {
+func (f *Fleet) countAll(ctx context.Context, timeout time.Duration, m *cluster.Map, c census) []finding[*pb.Counted] {
 	if !c.doubtCrashed {
 		// In time every node has restarted, and each namespace would be sent the whole list for nothing.
 		c.suspects = filter(c.suspects, func(store *pb.Store) bool { return store.Down || store.Incarnation > 1 })
 	}
 	var answeredBy sync.Map
-	counts := askAll(ctx, patience, m, likeliestFirst(liveNamespaces(m), c.suspects), func(ctx context.Context, ns *clusterpb.Namespace) (*pb.Counted, error) {
+	counts := askAll(ctx, timeout, m, likeliestFirst(liveNamespaces(m), c.suspects), func(ctx context.Context, ns *clusterpb.Namespace) (*pb.Counted, error) {
 		counted, node, err := f.count(ctx, ns, c)
 		answeredBy.Store(ns.Id, node)
 		return counted, err
@@ -132,7 +132,7 @@ func (f *Fleet) countAll(ctx context.Context, patience time.Duration, m *cluster
 			again, doubted[count.ns.Id] = append(again, count.ns), &counts[i]
 		}
 	}
-	for _, second := range askAll(ctx, patience, m, again, func(ctx context.Context, ns *clusterpb.Namespace) (*pb.Counted, error) {
+	for _, second := range askAll(ctx, timeout, m, again, func(ctx context.Context, ns *clusterpb.Namespace) (*pb.Counted, error) {
 		newest := doubted[ns.Id].answer
 		for _, replica := range others[ns.Id] {
 			if answer, err := f.meta.QueryReplica(ctx, ns, replica, c.query()); err == nil && answer.Counted.GetApplied() >= newest.GetApplied() {
@@ -144,7 +144,7 @@ func (f *Fleet) countAll(ctx context.Context, patience time.Duration, m *cluster
 	}) {
 		doubted[second.ns.Id].answer = second.answer
 	}
-	f.secondCounts(ctx, patience, m, c, counts, func(group, replica uint64) bool {
+	f.secondCounts(ctx, timeout, m, c, counts, func(group, replica uint64) bool {
 		node, _ := answeredBy.Load(group)
 		return heard(replica) && node != peerOf(replica).Node
 	})
@@ -153,7 +153,7 @@ func (f *Fleet) countAll(ctx context.Context, patience time.Duration, m *cluster
 
 // secondCounts asks one more replica of each namespace, of those that mayAsk allows. If it counts otherwise at the same entry, the rows of one have
 // gone wrong. The leader is then asked, which takes a voter's word too. If that fails, so has the count.
-func (f *Fleet) secondCounts(ctx context.Context, patience time.Duration, m *cluster.Map, c census, counts []finding[*pb.Counted], mayAsk func(group, replica uint64) bool) {
+func (f *Fleet) secondCounts(ctx context.Context, timeout time.Duration, m *cluster.Map, c census, counts []finding[*pb.Counted], mayAsk func(group, replica uint64) bool) {
 	var counted, differing []*clusterpb.Namespace
 	first := map[uint64]*finding[*pb.Counted]{}
 	for i, count := range counts {
@@ -161,7 +161,7 @@ func (f *Fleet) secondCounts(ctx context.Context, patience time.Duration, m *clu
 			counted, first[count.ns.Id] = append(counted, count.ns), &counts[i]
 		}
 	}
-	for _, second := range askAll(ctx, secondPatience, m, counted, func(ctx context.Context, ns *clusterpb.Namespace) (differs bool, err error) {
+	for _, second := range askAll(ctx, secondTimeout, m, counted, func(ctx context.Context, ns *clusterpb.Namespace) (differs bool, err error) {
 		for _, replica := range filter(ns.Replicas, func(replica uint64) bool { return mayAsk(ns.Id, replica) }) {
 			if answer, err := f.meta.QueryReplica(ctx, ns, replica, c.query()); err == nil && answer.Counted.Applied == first[ns.Id].answer.Applied {
 				return !proto.Equal(answer.Counted, first[ns.Id].answer), nil
@@ -174,7 +174,7 @@ func (f *Fleet) secondCounts(ctx context.Context, patience time.Duration, m *clu
 		}
 	}
 	c.fresh = true
-	for _, third := range askAll(ctx, patience, m, differing, func(ctx context.Context, ns *clusterpb.Namespace) (*pb.Counted, error) {
+	for _, third := range askAll(ctx, timeout, m, differing, func(ctx context.Context, ns *clusterpb.Namespace) (*pb.Counted, error) {
 		counted, _, err := f.count(ctx, ns, c)
 		return counted, err
 	}) {

@@ -67,12 +67,12 @@ func (f *Fleet) order(ctx context.Context, command *clusterpb.Command) error {
 
 // checkDrain refuses a drain that could never end, or would stop writes.
 func (f *Fleet) checkDrain(ctx context.Context, m *cluster.Map, leaving *clusterpb.Node) error {
-	stays := func(node *clusterpb.Node) bool { return node != leaving && !node.Draining && !node.WrittenOff }
+	stays := func(node *clusterpb.Node) bool { return node != leaving && !node.Draining && !node.DeclaredDead }
 	stores := total(cluster.MachinesByZone(m.Nodes(), func(node *clusterpb.Node) bool { return cluster.InService(node) && stays(node) }))
 	hosts := countFunc(m.Nodes(), func(node *clusterpb.Node) bool { return node.Meta && stays(node) })
 	var narrow, full, homeless []string
 	homeless = appendIf(leaving.Meta && hosts < min(len(m.Root()), leastRootVoters), homeless, rootName)
-	for _, s := range askAll(ctx, orderPatience, m, liveNamespaces(m), f.settings) {
+	for _, s := range askAll(ctx, orderTimeout, m, liveNamespaces(m), f.settings) {
 		if s.err != nil && leaving.Store {
 			return errs.New(errs.Unavailable, "cannot tell what namespace %s needs: %v", s.ns.Name, s.err)
 		}
@@ -107,7 +107,7 @@ func (f *Fleet) checkDrain(ctx context.Context, m *cluster.Map, leaving *cluster
 // held looks at the packs on a node, which may have been written with other settings than today's. It names those that
 // are wider than `machines`. A namespace that does not answer is left out, or it would forbid every drain.
 func (f *Fleet) held(ctx context.Context, m *cluster.Map, node *clusterpb.Node, machines int) (wide []string, bytes uint64) {
-	for _, c := range f.countAll(ctx, orderPatience, m, census{holder: node.Id, fresh: true}) {
+	for _, c := range f.countAll(ctx, orderTimeout, m, census{holder: node.Id, fresh: true}) {
 		if bytes += c.answer.HeldBytes; block.Width(c.answer.HeldWidest) > machines {
 			wide = append(wide, fmt.Sprintf("%s (%s)", c.ns.Name, block.FormatScheme(c.answer.HeldWidest)))
 		}
@@ -138,7 +138,7 @@ func (f *Fleet) GetDrain(ctx context.Context, r *varvepb.GetDrainRequest) (*varv
 func (f *Fleet) drainOf(ctx context.Context, m *cluster.Map, node *clusterpb.Node) *varvepb.Drain {
 	drain := &varvepb.Drain{Draining: node.Draining, Replicas: replicasByPeer(m)[cluster.Peer(node)]}
 	if node.Store {
-		counts := f.countAll(ctx, orderPatience, m, census{suspects: suspects(m, nil), holder: node.Id, fresh: true})
+		counts := f.countAll(ctx, orderTimeout, m, census{suspects: suspects(m, nil), holder: node.Id, fresh: true})
 		for _, c := range counts {
 			drain.Packs += c.answer.Held
 			drain.Stuck = appendIf(c.answer.HeldLost > 0 && len(drain.Stuck) < maxCulprits, drain.Stuck, c.ns.Name)

@@ -26,9 +26,9 @@ import (
 )
 
 const (
-	rootPatience = 2 * time.Second
-	maxCulprits  = 10
-	rootName     = "(root)"
+	rootTimeout = 2 * time.Second
+	maxCulprits = 10
+	rootName    = "(root)"
 )
 
 // Fleet answers an operator, on any node.
@@ -50,7 +50,7 @@ func New(net *transport.Net, maps *cluster.Cache, client *route.Client, downAfte
 
 // refresh returns the root's map and its leader, or else this node's map and an error.
 func (f *Fleet) refresh(ctx context.Context) (m *cluster.Map, leader uint32, err error) {
-	ctx, cancel := context.WithTimeout(ctx, rootPatience)
+	ctx, cancel := context.WithTimeout(ctx, rootTimeout)
 	defer cancel()
 	leader, err = f.meta.Refresh(ctx)
 	return f.maps.Map(), leader, err
@@ -78,7 +78,7 @@ func describe(m *cluster.Map, nodes []*clusterpb.Node) (described []*varvepb.Nod
 	for _, node := range nodes {
 		described = append(described, &varvepb.Node{
 			Name: node.Name, Address: node.Address, Zone: node.Zone, Machine: node.Machine, Roles: roles(node),
-			Up: !node.Down, Draining: node.Draining, WrittenOff: node.WrittenOff, Cell: node.Cell,
+			Up: !node.Down, Draining: node.Draining, WrittenOff: node.DeclaredDead, Cell: node.Cell,
 			Slow: cluster.SlownessOf(node).Roles(node), SlowCause: cluster.SlownessOf(node).String(),
 			Incarnation: node.Incarnation, FreeBytes: node.FreeBytes, Replicas: replicas[cluster.Peer(node)],
 		})

@@ -18,7 +18,7 @@ const (
 	// Up to so many nodes are all called.
 	maxCalled = 64
 	// Each node on the way waits a little less than the one that asked it, so a silent one costs only those behind it.
-	relayPatience, relayPatienceStep = time.Second, 70 * time.Millisecond
+	relayTimeout, relayTimeoutStep = time.Second, 70 * time.Millisecond
 )
 
 // askReports asks each node that is not marked down. The root cannot be asked in their place: what is wrong may be
@@ -37,7 +37,7 @@ func (f *Fleet) askReports(m *cluster.Map) (reports nodeReports) {
 	}
 	var rest []*fleetpb.Branch
 	for _, node := range asked {
-		rest = appendIf(said[node.Id] == nil, rest, branchTo(node, answerPatience))
+		rest = appendIf(said[node.Id] == nil, rest, branchTo(node, answerTimeout))
 	}
 	ask(rest)
 	for _, node := range asked {
@@ -46,22 +46,22 @@ func (f *Fleet) askReports(m *cluster.Map) (reports nodeReports) {
 	return reports
 }
 
-func branchTo(node *clusterpb.Node, patience time.Duration) *fleetpb.Branch {
-	return &fleetpb.Branch{Node: node.Id, Incarnation: node.Incarnation, PatienceMs: uint32(patience.Milliseconds())}
+func branchTo(node *clusterpb.Node, timeout time.Duration) *fleetpb.Branch {
+	return &fleetpb.Branch{Node: node.Id, Incarnation: node.Incarnation, TimeoutMs: uint32(timeout.Milliseconds())}
 }
 
-func patienceOf(branch *fleetpb.Branch) time.Duration {
-	return time.Duration(branch.PatienceMs) * time.Millisecond
+func timeoutOf(branch *fleetpb.Branch) time.Duration {
+	return time.Duration(branch.TimeoutMs) * time.Millisecond
 }
 
 // treeFrom returns the shortest ways from a node to all the others that are up.
 func treeFrom(m *cluster.Map, self uint32) []*fleetpb.Branch {
-	watchers, root, reached := membership.AllWatchers(m), branchTo(&clusterpb.Node{Id: self}, relayPatience), map[uint32]bool{self: true}
+	watchers, root, reached := membership.AllWatchers(m), branchTo(&clusterpb.Node{Id: self}, relayTimeout), map[uint32]bool{self: true}
 	for queue := []*fleetpb.Branch{root}; len(queue) > 0; queue = queue[1:] {
 		from := queue[0]
 		for _, node := range watchers(from.Node) {
 			if !reached[node.Id] {
-				branch := branchTo(node, max(patienceOf(from)-relayPatienceStep, relayPatienceStep))
+				branch := branchTo(node, max(timeoutOf(from)-relayTimeoutStep, relayTimeoutStep))
 				from.Below, queue, reached[node.Id] = append(from.Below, branch), append(queue, branch), true
 			}
 		}
@@ -79,7 +79,7 @@ func gather(net *transport.Net, branches []*fleetpb.Branch, done func([]*fleetpb
 	}
 	for _, branch := range branches {
 		to := transport.Peer{Node: branch.Node, Incarnation: branch.Incarnation}
-		net.Go(to, transport.Control, kindReport, branch, patienceOf(branch), func(response []byte, err error) {
+		net.Go(to, transport.Control, kindReport, branch, timeoutOf(branch), func(response []byte, err error) {
 			mu.Lock()
 			defer mu.Unlock()
 			if answer := new(fleetpb.Reports); err == nil && answer.UnmarshalVT(response) == nil {

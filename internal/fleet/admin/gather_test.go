@@ -45,6 +45,6 @@ func TestALargeClustersReportsComeByWayOfWatchersAndASilentOneHidesNoOther(t *te
 		near, far := tree[0].Node, tree[1].Below[0].Node
 		mesh.Cut(near)
 		mesh.Cut(far)
-		ask(relayPatience+answerPatience, near, far)
+		ask(relayTimeout+answerTimeout, near, far)
 	})
 }

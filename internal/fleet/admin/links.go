@@ -32,7 +32,7 @@ func serveReach(net *transport.Net) {
 func unreached(net *transport.Net, disks []uint32) (silent []uint32) {
 	results := make(chan uint32, len(disks))
 	for _, disk := range disks {
-		net.Go(cluster.DiskOf(disk), transport.Control, kindReplicas, transport.Raw(nil), answerPatience, func(_ []byte, err error) {
+		net.Go(cluster.DiskOf(disk), transport.Control, kindReplicas, transport.Raw(nil), answerTimeout, func(_ []byte, err error) {
 			if err == nil {
 				disk = 0
 			}
@@ -79,7 +79,7 @@ func (f *Fleet) splitGroups(ctx context.Context, m *cluster.Map, t turnout, stop
 
 // brokenLinks takes a node that does not say to reach nobody, unless it may be of a build that cannot.
 func (f *Fleet) brokenLinks(ctx context.Context, m *cluster.Map, fellows map[uint32][]uint32) links {
-	ctx, cancel := context.WithTimeout(ctx, answerPatience+time.Second)
+	ctx, cancel := context.WithTimeout(ctx, answerTimeout+time.Second)
 	defer cancel()
 	broken := links{}
 	var mu sync.Mutex

@@ -24,12 +24,12 @@ import (
 )
 
 const (
-	// A store is asked to read about readingBytes at a time, and has readingPatience for that.
-	readingBytes, readingPatience = 64 << 20, 15 * time.Second
+	// A store is asked to read about readingBytes at a time, and has readingTimeout for that.
+	readingBytes, readingTimeout = 64 << 20, 15 * time.Second
 	// All of a gateway's removals together hold this many of a store's readers.
 	readingsPerStore = 2
-	// A replica that has just started gets applyPatience to apply its log.
-	applyPatience, applyPoll = 5 * time.Second, 100 * time.Millisecond
+	// A replica that has just started gets applyTimeout to apply its log.
+	applyTimeout, applyPoll = 5 * time.Second, 100 * time.Millisecond
 )
 
 // removal is the question whether packs can do without some nodes. Rows say only where shards were put, and a store may have
@@ -47,9 +47,9 @@ type removal struct {
 	sound map[[sha256.Size]byte]bool
 }
 
-func (r removal) objections(ctx context.Context, m *cluster.Map, patience time.Duration) (why reasons) {
+func (r removal) objections(ctx context.Context, m *cluster.Map, timeout time.Duration) (why reasons) {
 	var needy, uncounted []string
-	for _, found := range askAll(ctx, patience, m, liveNamespaces(m), r.needing) {
+	for _, found := range askAll(ctx, timeout, m, liveNamespaces(m), r.needing) {
 		needy = appendIf(found.answer > 0, needy, fmt.Sprintf("at least %d of %s", found.answer, found.ns.Name))
 		uncounted = appendIf(found.err != nil, uncounted, found.ns.Name)
 	}
@@ -66,7 +66,7 @@ func (r removal) needing(ctx context.Context, ns *clusterpb.Namespace) (packs ui
 	}
 	applied, err := r.appliedBy(ctx, ns)
 	for began := time.Now(); err != nil; applied, err = r.appliedBy(ctx, ns) {
-		if ctx.Err() != nil || time.Since(began) > applyPatience {
+		if ctx.Err() != nil || time.Since(began) > applyTimeout {
 			return 0, err
 		}
 		time.Sleep(applyPoll)
@@ -150,14 +150,14 @@ func (r removal) countPage(ctx context.Context, ns *clusterpb.Namespace, replica
 	return packs, answer.Held.Next, nil
 }
 
-// countNeedy counts the packs of a page that need the nodes, and the fallbacks that do and have a block's only copy.
+// countNeedy counts the packs of a page that need the nodes, and the previous copies that do and have a block's only copy.
 func (r removal) countNeedy(ctx context.Context, group uint64, page *pb.Held) int {
-	lastResorts := fallbacksOf(page.Fallbacks, r.unreadable(ctx, group, page.Fallbacks.GetSuccessors()))
+	lastResorts := previousCopiesOf(page.PreviousCopies, r.unreadable(ctx, group, page.PreviousCopies.GetSuccessors()))
 	return len(r.unreadable(ctx, group, page.Packs)) + len(r.unreadable(ctx, group, lastResorts))
 }
 
-// fallbacksOf returns the fallbacks that have a block of any of these successors.
-func fallbacksOf(page *pb.Fallbacks, successors []*blockpb.Pack) (packs []*blockpb.Pack) {
+// previousCopiesOf returns the previous copies that have a block of any of these successors.
+func previousCopiesOf(page *pb.PreviousCopies, successors []*blockpb.Pack) (packs []*blockpb.Pack) {
 	for _, found := range page.GetFound() {
 		if slices.ContainsFunc(found.Successors, func(i uint32) bool { return slices.Contains(successors, page.Successors[i]) }) {
 			packs = append(packs, found.Places[0].Pack)
@@ -240,7 +240,7 @@ func (r removal) unsound(ctx context.Context, on transport.Peer, asked *reading)
 		return nil, err
 	}
 	defer turns.Release(1)
-	ctx, cancel := context.WithTimeout(ctx, readingPatience)
+	ctx, cancel := context.WithTimeout(ctx, readingTimeout)
 	defer cancel()
 	if r.unread {
 		return store.NewClient(r.net).Lacks(ctx, on, asked.names)

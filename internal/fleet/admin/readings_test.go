@@ -42,7 +42,7 @@ func TestARemovalsReadingIsNotLostToANamespaceThatIsDeletedMeanwhile(t *testing.
 		_, err := r.settings(t.Context(), r.ns)
 		return err != nil
 	})
-	if why := reading.objections(t.Context(), m, orderPatience); len(why) > 0 {
+	if why := reading.objections(t.Context(), m, orderTimeout); len(why) > 0 {
 		t.Fatal(why)
 	}
 }

@@ -178,7 +178,7 @@ func (f *Fleet) unblockRoot(ctx context.Context, m *cluster.Map, nodes leavers, 
 func (f *Fleet) checkPermitAtRoot(ctx context.Context, m *cluster.Map) error {
 	var heard atomic.Int32
 	var fetches sync.WaitGroup
-	asking, cancel := context.WithTimeout(ctx, answerPatience)
+	asking, cancel := context.WithTimeout(ctx, answerTimeout)
 	defer cancel()
 	for _, voter := range m.Leaders(cluster.RootGroup) {
 		fetches.Go(func() {
@@ -229,7 +229,7 @@ func (f *Fleet) checkDrained(ctx context.Context, m *cluster.Map, node *clusterp
 func (f *Fleet) checkDown(ctx context.Context, m *cluster.Map, nodes leavers, t turnout, waiting []uint64, force bool) (notes reasons, err error) {
 	why, unchecked, behind := f.knownNeeds(ctx, m, nodes, t, waiting)
 	if stores := nodes.stores(); len(stores) > 0 && len(why) == 0 && !force {
-		why = removal{Fleet: f, nodes: stores, answered: t.answered, failed: t.failed, waiting: waiting}.objections(ctx, m, orderPatience)
+		why = removal{Fleet: f, nodes: stores, answered: t.answered, failed: t.failed, waiting: waiting}.objections(ctx, m, orderTimeout)
 	}
 	if why.addIfAny(backupsBehind, behind); len(why) > 0 && !force {
 		why = appendIf(len(behind) > 0, why, "if the other keepers are gone too, name them in one command")
@@ -301,7 +301,7 @@ func (f *Fleet) countHeldLost(ctx context.Context, m *cluster.Map, stores []uint
 		store.Down = !t.answered[store.Node] || m.Node(store.Node).GetStoreDead()
 	}
 	silent = filter(silent, func(store *pb.Store) bool { return store.Down || store.Incarnation > 1 })
-	return askAll(ctx, orderPatience, m, likeliestFirst(liveNamespaces(m), silent), func(ctx context.Context, ns *clusterpb.Namespace) (*pb.Counted, error) {
+	return askAll(ctx, orderTimeout, m, likeliestFirst(liveNamespaces(m), silent), func(ctx context.Context, ns *clusterpb.Namespace) (*pb.Counted, error) {
 		sum := &pb.Counted{}
 		for _, store := range stores {
 			counted, _, err := f.count(ctx, ns, census{suspects: silent, holder: store, fresh: true})

@@ -25,7 +25,7 @@ func (f *Fleet) checkReplaceable(ctx context.Context, holder *clusterpb.Node) er
 	waiting := waitingFor(m, t, rollback.AskWaits(ctx, f.net, m.Members()), nodes)
 	why, _, behind := f.knownNeeds(ctx, m, nodes, t, waiting)
 	if len(why) == 0 {
-		why = removal{Fleet: f, nodes: nodes.stores(), answered: t.answered, failed: t.failed, waiting: waiting}.objections(ctx, m, orderPatience)
+		why = removal{Fleet: f, nodes: nodes.stores(), answered: t.answered, failed: t.failed, waiting: waiting}.objections(ctx, m, orderTimeout)
 	}
 	if why.addIfAny(backupsBehind, behind); len(why) == 0 {
 		return nil

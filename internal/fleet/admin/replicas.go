@@ -20,9 +20,9 @@ const (
 	kindReport                                // Branch, answered by Reports
 	kindReach                                 // Reach, answered by a Reach
 
-	answerPatience = 2 * time.Second
-	// syncPatience is the longest sync under which commits go on.
-	syncPatience  = 5 * time.Second
+	answerTimeout = 2 * time.Second
+	// syncTimeout is the longest sync under which commits go on.
+	syncTimeout   = 5 * time.Second
 	handOverPause = 5 * time.Millisecond
 	// A transfer that has not worked after this many pauses is tried with the next voter.
 	pausesPerHeir = 40
@@ -91,7 +91,7 @@ type turnout struct {
 	failed             failedStores
 }
 
-func (f *Fleet) callOut(m *cluster.Map) turnout { return f.callOutWithin(m, answerPatience) }
+func (f *Fleet) callOut(m *cluster.Map) turnout { return f.callOutWithin(m, answerTimeout) }
 
 // callOutWithin gives the nodes that are marked down a time of their own.
 func (f *Fleet) callOutWithin(m *cluster.Map, markedDown time.Duration) turnout {
@@ -101,7 +101,7 @@ func (f *Fleet) callOutWithin(m *cluster.Map, markedDown time.Duration) turnout 
 	var calls sync.WaitGroup
 	for _, node := range m.Members() {
 		calls.Add(1)
-		timeout := answerPatience
+		timeout := answerTimeout
 		if node.Down {
 			timeout = markedDown
 		}
@@ -153,7 +153,7 @@ func (f *Fleet) jammedNotaries(ctx context.Context, t turnout) map[transport.Pee
 			notaries = appendIf(t.answered[peerOf(notary).Node], notaries, peerOf(notary))
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, syncPatience)
+	ctx, cancel := context.WithTimeout(ctx, syncTimeout)
 	defer cancel()
 	return notary.Try(ctx, f.net, notaries)
 }

@@ -26,16 +26,16 @@ type nodeReports []nodeReport
 
 // TellGateways sends this node's map to every gateway, even one that is marked down, and names those that have not taken it.
 func (f *Fleet) TellGateways(ctx context.Context) (unheard []string) {
-	return f.tellGateways(ctx, answerPatience, membership.TellNode)
+	return f.tellGateways(ctx, answerTimeout, membership.TellNode)
 }
 
 // SaveAtGateways is TellGateways, but each must sync the map too, unless it has no room.
 func (f *Fleet) SaveAtGateways(ctx context.Context) (unsaved []string) {
-	return f.tellGateways(ctx, syncPatience, membership.Offer)
+	return f.tellGateways(ctx, syncTimeout, membership.Offer)
 }
 
-func (f *Fleet) tellGateways(ctx context.Context, patience time.Duration, tell func(context.Context, *transport.Net, *cluster.Map, transport.Peer) bool) (unheard []string) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+func (f *Fleet) tellGateways(ctx context.Context, timeout time.Duration, tell func(context.Context, *transport.Net, *cluster.Map, transport.Peer) bool) (unheard []string) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	m := f.maps.Map()
 	gateways := filter(m.Members(), (*clusterpb.Node).GetGateway)

@@ -154,7 +154,7 @@ func (r *rig) propose(command *pb.Command) *pb.Result {
 	return result
 }
 
-// supersede swaps a file's block into a pack on the three other stores, which leaves the old one as a fallback.
+// supersede swaps a file's block into a pack on the three other stores, which leaves the old one as a previous copy.
 func (r *rig) supersede(path string, old *blockpb.Pack) *blockpb.Pack {
 	lease := r.propose(&pb.Command{Op: &pb.Command_Reserve{Reserve: &pb.Reserve{LifeMs: 600_000, NeedBytes: 1 << 10}}}).Lease
 	fresh := &blockpb.Pack{

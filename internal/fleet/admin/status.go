@@ -61,7 +61,7 @@ func (f *Fleet) Status(ctx context.Context, _ *varvepb.StatusRequest) (*varvepb.
 		r.RootLeader = nodeName(m, leader)
 	}
 	count := func() []finding[*pb.Counted] {
-		return f.countAll(ctx, statusPatience, r.m, census{suspects: suspects(r.m, func(node uint32) bool { return r.unmarked[node] }), reports: reports})
+		return f.countAll(ctx, statusTimeout, r.m, census{suspects: suspects(r.m, func(node uint32) bool { return r.unmarked[node] }), reports: reports})
 	}
 	// The first count does not wait for the reports, since a silent node holds those up for seconds.
 	counts := count()

@@ -20,8 +20,8 @@ import (
 
 const (
 	noRoot = "the root group does not answer"
-	// markedDownPatience keeps a dead machine from holding up each answer.
-	markedDownPatience = 500 * time.Millisecond
+	// markedDownTimeout keeps a dead machine from holding up each answer.
+	markedDownTimeout = 500 * time.Millisecond
 )
 
 // OkToStop says whether, without the nodes, every group keeps a working majority, every pack that can be read still
@@ -48,7 +48,7 @@ func (f *Fleet) OkToStop(ctx context.Context, r *varvepb.OkToStopRequest) (*varv
 	why, t := f.judgeStop(ctx, m, stopping)
 	if began := time.Now(); len(why) == 0 {
 		// Nodes may have failed while the stores were asked.
-		if why = f.askStores(ctx, slices.Sorted(maps.Keys(stopping)), t); len(why) == 0 && time.Since(began) > answerPatience {
+		if why = f.askStores(ctx, slices.Sorted(maps.Keys(stopping)), t); len(why) == 0 && time.Since(began) > answerTimeout {
 			why, _ = f.judgeStop(ctx, f.maps.Map(), stopping)
 		}
 	}
@@ -58,8 +58,8 @@ func (f *Fleet) OkToStop(ctx context.Context, r *varvepb.OkToStopRequest) (*varv
 // judgeStop goes by a roll call, and by the rows.
 func (f *Fleet) judgeStop(ctx context.Context, m *cluster.Map, stopping map[uint32]bool) (reasons, turnout) {
 	// This comes first, since it wakes each group and has it choose a leader if it lacks one.
-	settings := askAll(ctx, orderPatience, m, liveNamespaces(m), f.settings)
-	t := f.callOutWithin(m, markedDownPatience)
+	settings := askAll(ctx, orderTimeout, m, liveNamespaces(m), f.settings)
+	t := f.callOutWithin(m, markedDownTimeout)
 	// A store that is no longer in doubt may have told the root of its crash only just now.
 	m, _, rootErr := f.refresh(ctx)
 	if rootErr != nil {
@@ -133,7 +133,7 @@ func (f *Fleet) becomeUnreadable(ctx context.Context, m *cluster.Map, namespaces
 		}
 		then.suspects[i].Crashes++
 	}
-	return askAll(ctx, orderPatience, m, namespaces, func(ctx context.Context, ns *clusterpb.Namespace) (*pb.Counted, error) {
+	return askAll(ctx, orderTimeout, m, namespaces, func(ctx context.Context, ns *clusterpb.Namespace) (*pb.Counted, error) {
 		after, _, err := f.count(ctx, ns, then)
 		if err != nil || after.Lost == 0 {
 			return after, err
@@ -141,26 +141,26 @@ func (f *Fleet) becomeUnreadable(ctx context.Context, m *cluster.Map, namespaces
 		before, _, err := f.count(ctx, ns, now)
 		after.Lost -= min(before.Lost, after.Lost)
 		if err == nil && after.Lost == 0 {
-			after.Lost, err = stop.lastFallbacks(ctx, ns)
+			after.Lost, err = stop.lastPreviousCopies(ctx, ns)
 		}
 		return after, err
 	})
 }
 
-// lastFallbacks counts the fallbacks that need the nodes, of blocks whose own packs are lost. Their shards are
+// lastPreviousCopies counts the previous copies that need the nodes, of blocks whose own packs are lost. Their shards are
 // read, since no row records their faults. Such blocks are few, and soon moved.
-func (r removal) lastFallbacks(ctx context.Context, ns *clusterpb.Namespace) (count uint64, err error) {
+func (r removal) lastPreviousCopies(ctx context.Context, ns *clusterpb.Namespace) (count uint64, err error) {
 	withAll := removal{Fleet: r.Fleet, answered: r.answered, failed: r.failed}
-	for list := (&pb.ListHeld{Node: r.nodes[0], MoreNodes: r.nodes[1:], From: blocks.FromFallbacks()}); len(list.From) > 0; {
+	for list := (&pb.ListHeld{Node: r.nodes[0], MoreNodes: r.nodes[1:], From: blocks.FromPreviousCopies()}); len(list.From) > 0; {
 		answer, _, err := r.meta.Query(ctx, ns, &pb.Query{Op: &pb.Query_ListHeld{ListHeld: list}})
 		if err != nil {
 			return 0, err
 		}
-		page := answer.Held.Fallbacks
+		page := answer.Held.PreviousCopies
 		lost := filter(page.GetSuccessors(), func(pack *blockpb.Pack) bool {
 			return countFunc(pack.Shards, r.ruledOut) > int(pack.Scheme.GetParity())
 		})
-		needy := r.unreadable(ctx, ns.Id, fallbacksOf(page, lost))
+		needy := r.unreadable(ctx, ns.Id, previousCopiesOf(page, lost))
 		count, list.From = count+uint64(withAll.countNotLost(ctx, ns.Id, needy)), answer.Held.Next
 	}
 	return count, ctx.Err()

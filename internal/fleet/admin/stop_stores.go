@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// One answer has stopPatience for the stores. The next about the same nodes goes on from there, if it comes within resumeWithin.
-	stopPatience, resumeWithin = 30 * time.Second, 5 * time.Minute
+	// One answer has stopTimeout for the stores. The next about the same nodes goes on from there, if it comes within resumeWithin.
+	stopTimeout, resumeWithin = 30 * time.Second, 5 * time.Minute
 )
 
 // stopProgress is how far the stores were asked about a stop when the time ran out.
@@ -35,7 +35,7 @@ func (f *Fleet) askStores(ctx context.Context, nodes []uint32, t turnout) (why r
 	}
 	stop := removal{Fleet: f, nodes: nodes, answered: t.answered, failed: t.failed}
 	var needy, unfinished []string
-	for _, found := range askAll(ctx, stopPatience, m, liveNamespaces(m), func(ctx context.Context, ns *clusterpb.Namespace) (int, error) {
+	for _, found := range askAll(ctx, stopTimeout, m, liveNamespaces(m), func(ctx context.Context, ns *clusterpb.Namespace) (int, error) {
 		return stop.countStranded(ctx, ns, progress)
 	}) {
 		needy = appendIf(found.answer > 0, needy, fmt.Sprintf("at least %d of %s", found.answer, found.ns.Name))
@@ -67,7 +67,7 @@ func (r removal) countStranded(ctx context.Context, ns *clusterpb.Namespace, pro
 		needy := func(packs []*blockpb.Pack) []*blockpb.Pack {
 			return r.unreadable(ctx, ns.Id, r.withoutMargin(ctx, ns.Id, packs))
 		}
-		stranded := withAll.countNotLost(ctx, ns.Id, needy(slices.Concat(page.Packs, fallbacksOf(page.Fallbacks, needy(page.Fallbacks.GetSuccessors())))))
+		stranded := withAll.countNotLost(ctx, ns.Id, needy(slices.Concat(page.Packs, previousCopiesOf(page.PreviousCopies, needy(page.PreviousCopies.GetSuccessors())))))
 		if err := ctx.Err(); err != nil {
 			return 0, err
 		} else if stranded > 0 {

@@ -130,7 +130,7 @@ func (f *Fleet) askLevels(m *cluster.Map, require uint32) *varvepb.Upgrade {
 		said := &varvepb.NodeBuild{}
 		upgrade.Nodes = append(upgrade.Nodes, said)
 		calls.Add(1)
-		f.net.Go(cluster.Peer(node), transport.Calls, kindLevel, &fleetpb.LevelQuery{Require: require}, 2*syncPatience, func(response []byte, err error) {
+		f.net.Go(cluster.Peer(node), transport.Calls, kindLevel, &fleetpb.LevelQuery{Require: require}, 2*syncTimeout, func(response []byte, err error) {
 			defer calls.Done()
 			if err != nil || said.UnmarshalVT(response) != nil {
 				said.Reset()

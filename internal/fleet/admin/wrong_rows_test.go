@@ -204,7 +204,7 @@ func TestAPackThatTheLeadersRowsLackIsMended(t *testing.T) {
 	r := newOddRig(t, onlyIfUrged)
 	gone := r.pack.Shards[0].Node
 	r.markDown(gone)
-	r.update(gone, &clusterpb.UpdateNode{WrittenOff: new(true)})
+	r.update(gone, &clusterpb.UpdateNode{DeclaredDead: new(true)})
 	r.awaitSameEntry()
 	r.startRepair()
 	r.eventually("the shard is rebuilt", func() bool {
@@ -274,14 +274,14 @@ func TestAStopIsNotJudgedBySettingsThatOnlyTheLeaderHas(t *testing.T) {
 	})
 }
 
-func TestAPackIsMendedThoughItsIdleLeadersRowsHaveNothingOnTheStoreThatIsWrittenOff(t *testing.T) {
+func TestAPackIsMendedThoughItsIdleLeadersRowsHaveNothingOnTheStoreThatIsDeclaredDead(t *testing.T) {
 	r := newSpoiledRig(t, onlyIfUrged, forgetLayouts)
 	r.endLeases()
 	r.awaitSameEntry()
 	r.startRepair()
 	gone, locate := r.pack.Shards[0].Node, &pb.Query{Op: &pb.Query_Locate{Locate: &pb.Locate{Path: "cited", Length: 1}}}
 	r.markDown(gone)
-	r.update(gone, &clusterpb.UpdateNode{WrittenOff: new(true)})
+	r.update(gone, &clusterpb.UpdateNode{DeclaredDead: new(true)})
 	r.eventually("the shard is rebuilt", func() bool {
 		// If the other replicas were busy, it takes more news of the store to have them asked again.
 		for _, led := range r.servers[r.odd].Led() {

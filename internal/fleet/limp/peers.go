@@ -14,8 +14,8 @@ import (
 const (
 	kindPace = transport.KindLimp // Pace, answered by a Pace
 	maxPeers = 3
-	// askPatience outlasts a silent link, so that the question makes no node a suspect.
-	askPatience = 5 * time.Second
+	// askTimeout outlasts a silent link, so that the question makes no node a suspect.
+	askTimeout = 5 * time.Second
 )
 
 // heard is what a peer last said of itself.
@@ -79,7 +79,7 @@ func (m *Monitor) ask(all, worried bool) {
 		peers = peers[rand.N(len(peers)):][:1]
 	}
 	for _, peer := range peers {
-		m.Net.Go(peer, transport.Control, kindPace, &fleetpb.Pace{Worried: worried}, askPatience, func(response []byte, err error) {
+		m.Net.Go(peer, transport.Control, kindPace, &fleetpb.Pace{Worried: worried}, askTimeout, func(response []byte, err error) {
 			if answer := new(fleetpb.Pace); err == nil && answer.UnmarshalVT(response) == nil {
 				m.hear(peer, answer, max(time.Since(sent), 1))
 			}

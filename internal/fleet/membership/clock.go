@@ -9,9 +9,9 @@ import (
 )
 
 const (
-	// clockPatience covers a few rounds of pings.
-	clockPatience = 3 * time.Second
-	clockPoll     = 20 * time.Millisecond
+	// clockTimeout covers a few rounds of pings.
+	clockTimeout = 3 * time.Second
+	clockPoll    = 20 * time.Millisecond
 )
 
 // TimeOfDay returns the latest times that most of the wall clocks have reached, and that half have, among this node's and those of the
@@ -35,7 +35,7 @@ func (m *Member) AwaitTimeOfDay(ctx context.Context) (most, half time.Time, err 
 		if most, half, alone := m.TimeOfDay(); !alone || len(m.currentGraph().peers(m.self.Node)) == 0 {
 			return most, half, nil
 		}
-		if time.Since(began) > clockPatience || !pause(ctx, clockPoll, nil) {
+		if time.Since(began) > clockTimeout || !pause(ctx, clockPoll, nil) {
 			return most, half, errs.New(errs.Unavailable, "this gateway has yet to hear the time of day from another node; nothing was applied")
 		}
 	}

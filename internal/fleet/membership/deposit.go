@@ -27,9 +27,9 @@ const (
 	mostDeposits = 3
 	// leastDisks outlast two faulty ones.
 	leastDisks = 3
-	// Another node is asked after each depositHedge, up to depositPatience, which outlasts slow syncs.
-	depositHedge, depositPatience = 200 * time.Millisecond, 15 * time.Second
-	offerPatience                 = 3 * time.Second
+	// Another node is asked after each depositHedge, up to depositTimeout, which outlasts slow syncs.
+	depositHedge, depositTimeout = 200 * time.Millisecond, 15 * time.Second
+	offerTimeout                 = 3 * time.Second
 	// maxWaitingSaves bounds the deposits that wait for one node's disk.
 	maxWaitingSaves = 1024
 )
@@ -62,7 +62,7 @@ func Deposit(ctx context.Context, net *transport.Net, m *cluster.Map) error {
 	if needed == 0 {
 		return offerToAll(ctx, net, m)
 	}
-	ctx, cancel := context.WithTimeout(ctx, depositPatience)
+	ctx, cancel := context.WithTimeout(ctx, depositTimeout)
 	defer cancel()
 	askNext := func() {
 		if len(unasked) > 0 {
@@ -107,7 +107,7 @@ func offerToAll(ctx context.Context, net *transport.Net, m *cluster.Map) error {
 		var offers sync.WaitGroup
 		for _, node := range asked {
 			offers.Go(func() {
-				if offer(ctx, net, m, cluster.Peer(node), offerPatience+time.Since(began)) {
+				if offer(ctx, net, m, cluster.Peer(node), offerTimeout+time.Since(began)) {
 					reached.Add(1)
 				}
 			})
@@ -119,12 +119,12 @@ func offerToAll(ctx context.Context, net *transport.Net, m *cluster.Map) error {
 		// A node that is marked may be back, or still have a disk that can save a map.
 		asked = m.Members()
 		// A slow disk is worth the wait. A node that is away is not: the caller must hear of that before it gives up.
-		patience := depositPatience
+		timeout := depositTimeout
 		answering := slices.DeleteFunc(m.Members(), func(node *clusterpb.Node) bool { return net.Suspect(node.Id) })
 		if len(answering) < leastDisks {
-			patience = offerPatience
+			timeout = offerTimeout
 		}
-		if ctx.Err() != nil || time.Since(began) > patience {
+		if ctx.Err() != nil || time.Since(began) > timeout {
 			return errTooFew()
 		}
 	}
@@ -138,8 +138,8 @@ func needsThirdDisk(m *cluster.Map) bool {
 }
 
 // offer is Offer, but soon gives up on a node that does not answer.
-func offer(ctx context.Context, net *transport.Net, m *cluster.Map, peer transport.Peer, patience time.Duration) bool {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+func offer(ctx context.Context, net *transport.Net, m *cluster.Map, peer transport.Peer, timeout time.Duration) bool {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	greeting, cancelGreeting := context.WithTimeout(ctx, 2*depositHedge)
 	defer cancelGreeting()

@@ -12,7 +12,7 @@ import (
 // DepositEverywhere has every member sync a map as new as m, and names those that have not. What all have saved
 // outlasts any recovery of the root, also in a cluster that is too small for a Deposit.
 func DepositEverywhere(ctx context.Context, net *transport.Net, m *cluster.Map) (unsaved []string) {
-	ctx, cancel := context.WithTimeout(ctx, depositPatience)
+	ctx, cancel := context.WithTimeout(ctx, depositTimeout)
 	defer cancel()
 	members := m.Members()
 	unsaved = make([]string, len(members))

@@ -8,7 +8,7 @@
 //   - keeps its links to its cell and its homes open (warm.go);
 //   - tells the time of day by those peers' clocks as well as its own (clock.go);
 //   - keeps its own record true (self.go), and finds the others again if it loses them (greet.go);
-//   - while it leads the root, marks nodes down and up (judge.go) and writes them off (writeoff.go).
+//   - while it leads the root, marks nodes down and up (judge.go) and declares them dead (declare_dead.go).
 //
 // It promises that an idle node's work does not grow with the cluster, that the root hears only of changes,
 // and that a mark needs most of the watchers that can be asked. Marks are hints for placement and repair:
@@ -51,7 +51,7 @@ type Config struct {
 	Join []string
 	// DownAfter is how long a node may be silent before it is marked down.
 	DownAfter time.Duration
-	// RepairAfter is how long a node may be down before it is written off.
+	// RepairAfter is how long a node may be down before it is declared dead.
 	RepairAfter time.Duration
 	// Cores is what the node says of itself, or 0.
 	Cores uint32
@@ -161,7 +161,7 @@ func (m *Member) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	loops := []func(context.Context){m.watch, m.pushMaps, m.fetchMaps, m.saveMaps, m.seek, m.keepWarm}
 	if m.Host != nil {
-		loops = append(loops, m.judge, m.writeOff, m.followMap)
+		loops = append(loops, m.judge, m.declareDead, m.followMap)
 	}
 	for _, loop := range loops {
 		group.Go(func() error {

@@ -17,8 +17,8 @@ import (
 // node will do, not even a gateway, which may have been removed while it was cut off. But every answered change has been deposited.
 
 const (
-	wordFile     = "word"
-	wordPatience = time.Second
+	wordFile    = "word"
+	wordTimeout = time.Second
 )
 
 // SaveWord records when a gateway had word from the root, so that a restart does not begin its time of trust anew.
@@ -61,7 +61,7 @@ type Hearsay struct {
 
 // AskAround brings the map up to those of all other nodes that answer.
 func AskAround(ctx context.Context, net *transport.Net, maps *cluster.Cache) (said Hearsay) {
-	ctx, cancel := context.WithTimeout(ctx, wordPatience)
+	ctx, cancel := context.WithTimeout(ctx, wordTimeout)
 	defer cancel()
 	var mu sync.Mutex
 	var calls sync.WaitGroup

@@ -14,8 +14,8 @@ import (
 // restFactor keeps planning, whose cost grows with the directory, to a fifth of a core.
 const restFactor = 4
 
-// surgePatience lets the reports of several gateways make one change of the map.
-const surgePatience = 50 * time.Millisecond
+// surgeTimeout lets the reports of several gateways make one change of the map.
+const surgeTimeout = 50 * time.Millisecond
 
 // decide plans for as long as this node leads the root: when something has changed, and now and then while there is load.
 func (s *Manager) decide(ctx context.Context) {
@@ -54,7 +54,7 @@ func (s *Manager) decide(ctx context.Context) {
 		case <-changed:
 		case <-s.loads.surged:
 			surged = true
-			pause(ctx, surgePatience)
+			pause(ctx, surgeTimeout)
 		}
 	}
 }

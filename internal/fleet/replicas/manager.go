@@ -37,7 +37,7 @@ type Config struct {
 	LowOnRoom func(node uint32) bool
 	// Pace, if set, is this node's. It may be unable to tell the root, as when it leads that.
 	Pace cluster.Pace
-	// DownAfter is the unit of patience. ReplaceAfter is how long a node may stay down and keep its replicas,
+	// DownAfter is the unit of the timeouts. ReplaceAfter is how long a node may stay down and keep its replicas,
 	// and how long it must stay up to be given its share.
 	DownAfter, ReplaceAfter time.Duration
 	// SingleVoter says that this node serves as a group's only voter even after a restart. Such a group must never gain another.

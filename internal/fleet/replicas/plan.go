@@ -104,7 +104,7 @@ func (g *group) cull() *clusterpb.ReplicaChange {
 	if n := g.newcomer; n.Replica != nil {
 		switch {
 		case n.Stage == cluster.Learner && (!n.live() || n.host.Draining || g.calledOff()):
-			return g.change(clusterpb.Act_ACT_STRIKE, n.Id)
+			return g.change(clusterpb.Act_ACT_REMOVE, n.Id)
 		case !n.live():
 			return g.change(clusterpb.Act_ACT_DISMISS, n.Id)
 		}

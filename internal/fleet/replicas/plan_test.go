@@ -129,7 +129,7 @@ func TestALostVoterComesBackUnderANewIDOnTheOnlyNodeThereIs(t *testing.T) {
 	}
 }
 
-func TestNothingIsStruckWhenMostVotersHaveStopped(t *testing.T) {
+func TestNothingIsRemovedWhenMostVotersHaveStopped(t *testing.T) {
 	p := newPaper(t, "abcd")
 	ns := p.found(1, 3, on(1, 2, 3))
 	p.settle()

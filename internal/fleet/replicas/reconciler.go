@@ -23,8 +23,8 @@ const (
 	maxHoldLooks = 8
 	// maxHandOverDowns does so for a hand-over to the preferred leader, which may be unwell for long, and whose group would else be woken for nothing.
 	maxHandOverDowns = 32
-	// lowPatience is how long a leader stays low on room before it hands over. In a cluster that fills, the others have said so by then.
-	lowPatience = 2 * time.Second
+	// lowTimeout is how long a leader stays low on room before it hands over. In a cluster that fills, the others have said so by then.
+	lowTimeout = 2 * time.Second
 )
 
 // reconciler looks after this node's replicas: it reports those that are lost or dropped, and takes the steps of the groups that it leads.
@@ -79,30 +79,30 @@ func newReconciler(s *Manager) *reconciler {
 }
 
 func (u *reconciler) run(ctx context.Context) {
-	patience := firstLook
-	timer := time.NewTimer(patience)
+	timeout := firstLook
+	timer := time.NewTimer(timeout)
 	defer timer.Stop()
 	for {
 		changed, slowed := u.Maps.Changed(), cluster.NextChange(u.Pace)
 		m := u.Maps.Map()
 		u.follow(m)
 		if !u.look(ctx, m) {
-			patience = pulse.Next(u.lookEvery())
+			timeout = pulse.Next(u.lookEvery())
 		}
-		timer.Reset(patience)
+		timer.Reset(timeout)
 		select {
 		case <-ctx.Done():
 			return
 		case <-timer.C:
-			patience = min(patience*5/4, u.lookEvery())
+			timeout = min(timeout*5/4, u.lookEvery())
 		case <-changed:
-			patience = firstLook
+			timeout = firstLook
 		case <-slowed:
 		case c := <-u.ended:
 			if u.steps--; c.handingOver {
 				u.handingOver--
 			}
-			c.busy, c.handingOver, patience = false, false, firstLook
+			c.busy, c.handingOver, timeout = false, false, firstLook
 		}
 	}
 }
@@ -212,7 +212,7 @@ func (u *reconciler) checkReplica(replica *clusterpb.Replica, c *charge, status 
 	}
 	switch {
 	case unled && time.Since(c.unledSince) > unledDowns*u.DownAfter:
-		return step{report, c.id, clusterpb.Act_ACT_STRIKE}
+		return step{report, c.id, clusterpb.Act_ACT_REMOVE}
 	case runs && replica.Lost && (replica.Stage == cluster.Voter || replica.Stage == cluster.Leaving):
 		return step{report, c.id, clusterpb.Act_ACT_FIND}
 	case replica.Stage == cluster.Leaving:
@@ -240,13 +240,13 @@ func (u *reconciler) checkProgress(c *charge, status consensus.Status, next step
 
 // makeWay hands a namespace over if this node is low on room and a majority is not. A follower is gone round, and a leader cannot be.
 func (u *reconciler) makeWay(ctx context.Context, m *cluster.Map, c *charge, status consensus.Status) {
-	if c.group == cluster.RootGroup || time.Since(u.roomyAt) < lowPatience || !c.again.over() {
+	if c.group == cluster.RootGroup || time.Since(u.roomyAt) < lowTimeout || !c.again.over() {
 		return
 	}
 	heirs := slices.DeleteFunc(slices.Clone(status.Voters), func(id consensus.ReplicaID) bool { return !u.mayInherit(m, c, id) })
 	if quorum.IsMajority(len(heirs), len(status.Voters)) && u.begin(ctx, m, c, step{action: handOver, replica: heirs[c.turn%len(heirs)]}) {
 		c.turn++
-		c.again.extend(lowPatience, lowPatience)
+		c.again.extend(lowTimeout, lowTimeout)
 	}
 }
 

@@ -43,7 +43,7 @@ func (s *Manager) awaitsHeir(m *cluster.Map) bool {
 	})
 }
 
-// reportVoters commits an entry first, as before a strike: a replica that it leaves out will be erased.
+// reportVoters commits an entry first, as before a removal: a replica that it leaves out will be erased.
 func (s *Manager) reportVoters(group, seenEpoch uint64) {
 	before, leads := s.leading(group)
 	if !leads {

@@ -47,7 +47,7 @@ func TestLearnersOfGroupsWithoutALeaderMakeWayForOthers(t *testing.T) {
 		served := map[uint64]bool{}
 		for range 4 {
 			p.decide()
-			var strikes []*clusterpb.ReplicaChange
+			var removals []*clusterpb.ReplicaChange
 			for id, replicaSet := range p.m().ReplicaSets {
 				i := slices.IndexFunc(replicaSet.Replicas, isLearner)
 				if i < 0 || id == cluster.RootGroup {
@@ -61,9 +61,9 @@ func TestLearnersOfGroupsWithoutALeaderMakeWayForOthers(t *testing.T) {
 				if filled := u.checkReplica(learner, c, consensus.Status{Self: c.id, Applied: 1}); early.action != rest || filled.action != rest || late.action != report {
 					t.Fatalf("its steps are %v at first, %v later, and %v once it has entries", early, late, filled)
 				}
-				served[id], strikes = true, append(strikes, (&group{ReplicaSet: replicaSet, id: id}).change(late.act, learner.Id))
+				served[id], removals = true, append(removals, (&group{ReplicaSet: replicaSet, id: id}).change(late.act, learner.Id))
 			}
-			p.apply(strikes...)
+			p.apply(removals...)
 		}
 		if len(served) != 3*maxArriving {
 			t.Errorf("%d groups have had a turn", len(served))

@@ -30,7 +30,7 @@ type step struct {
 // nextStep says what a group's leader should do to make Raft agree with the map. It looks at nothing else, so a
 // new leader carries on from wherever the last one stopped.
 func nextStep(m *cluster.Map, group uint64, status consensus.Status) step {
-	// A leader with an old map may have added a learner that had been struck.
+	// A leader with an old map may have added a learner that had been removed.
 	for _, members := range [][]consensus.ReplicaID{status.Learners, status.Voters} {
 		for _, id := range members {
 			if m.Left(group, id) && id != status.Self && canSpare(status, id) {
@@ -78,7 +78,7 @@ func seeIn(status consensus.Status, stage clusterpb.Stage, id consensus.ReplicaI
 func seeOut(m *cluster.Map, group uint64, status consensus.Status, id consensus.ReplicaID) step {
 	switch {
 	case !slices.Contains(status.Voters, id) && !slices.Contains(status.Learners, id):
-		return step{report, id, clusterpb.Act_ACT_STRIKE}
+		return step{report, id, clusterpb.Act_ACT_REMOVE}
 	case !canSpare(status, id):
 		return step{}
 	case id != status.Self:

@@ -32,7 +32,7 @@ func (s *Manager) take(ctx context.Context, m *cluster.Map, group uint64, next s
 			s.Log.Warn("a replica is lost, or does not catch up", "group", groupName(m, group), "replica", next.replica)
 		}
 		s.reports.add(&clusterpb.ReplicaChange{
-			Group: group, SeenEpoch: m.ReplicaSet(group).Epoch, Replica: uint64(next.replica), Act: next.act, Remember: next.act == clusterpb.Act_ACT_STRIKE,
+			Group: group, SeenEpoch: m.ReplicaSet(group).Epoch, Replica: uint64(next.replica), Act: next.act, Remember: next.act == clusterpb.Act_ACT_REMOVE,
 		})
 		return nil
 	}
@@ -50,7 +50,7 @@ func sharesVoteWith(m *cluster.Map, group uint64, newcomer consensus.ReplicaID) 
 // confirm checks a leader's step against a fresh read. A deposed leader may never have heard of the replica that
 // it would report as removed, and one that is cut off would blame a newcomer for its own trouble.
 //
-// A replica that is struck is erased, and it may have helped to commit what only one other disk has. So a read is
+// A replica that is removed is erased, and it may have helped to commit what only one other disk has. So a read is
 // not enough then: the members that remain must commit an entry by themselves.
 func (s *Manager) confirm(ctx context.Context, m *cluster.Map, group uint64, next step) error {
 	ownReplica := next.replica.Peer() == s.self && (next.act == clusterpb.Act_ACT_LOSE || next.act == clusterpb.Act_ACT_FIND || next.act == clusterpb.Act_ACT_FORGET)
@@ -58,7 +58,7 @@ func (s *Manager) confirm(ctx context.Context, m *cluster.Map, group uint64, nex
 		return nil
 	}
 	prove, done := s.Host.Fresh, make(chan error, 1)
-	if next.act == clusterpb.Act_ACT_STRIKE {
+	if next.act == clusterpb.Act_ACT_REMOVE {
 		prove = s.Host.CommitEmpty
 	}
 	prove(group, func(err error) { done <- err })

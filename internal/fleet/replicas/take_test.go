@@ -72,13 +72,13 @@ func TestARemovedReplicaIsErasedOnlyOnceThoseThatRemainHaveCommittedWithoutIt(t 
 	listed.Replicas[leaving].Stage = cluster.Leaving
 	m := cluster.NewMap(&clusterpb.Delta{Epoch: 1, Root: []uint64{uint64(ids[0]), uint64(ids[1]), uint64(ids[2])}, RootReplicaSet: listed})
 	s := &Manager{self: ids[leader].Peer(), Config: Config{Host: hosts[leader], DownAfter: time.Second, Log: slog.New(slog.DiscardHandler)}, reports: newReports()}
-	strike := step{report, ids[leaving], clusterpb.Act_ACT_STRIKE}
-	if err := s.take(t.Context(), m, cluster.RootGroup, strike); err == nil || len(s.reports.take()) > 0 {
+	remove := step{report, ids[leaving], clusterpb.Act_ACT_REMOVE}
+	if err := s.take(t.Context(), m, cluster.RootGroup, remove); err == nil || len(s.reports.take()) > 0 {
 		t.Fatal("it is to be erased while one disk alone of the others has its removal")
 	}
 	release()
 	eventually(t, "it is to be erased", func() bool {
-		return s.take(t.Context(), m, cluster.RootGroup, strike) == nil && len(s.reports.take()) == 1
+		return s.take(t.Context(), m, cluster.RootGroup, remove) == nil && len(s.reports.take()) == 1
 	})
 }
 

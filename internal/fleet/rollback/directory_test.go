@@ -18,7 +18,7 @@ func TestAVoterHasLostItsDiskOnceItHasASuccessorAndNotWhileItIsOnlyAway(t *testi
 	r := newRig(t, 4)
 	l := r.start(subject, r.crash(subject))
 	r.crash(2)
-	r.change(2, func(node *clusterpb.Node) { node.Down, node.WrittenOff = true, true })
+	r.change(2, func(node *clusterpb.Node) { node.Down, node.DeclaredDead = true, true })
 	if l.LostDisk(cluster.RootGroup, voter(2)) {
 		t.Fatal("a voter that is only silent counts as lost")
 	}

@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	patience = 30 * time.Second
+	timeout = 30 * time.Second
 	// subject is the node whose disk the tests play with.
 	subject = 1
 	folder  = "/meta"
@@ -147,7 +147,7 @@ func (r *rig) change(id uint32, edit func(*clusterpb.Node)) {
 
 func (r *rig) await(what string, condition func() bool) {
 	r.t.Helper()
-	for deadline := time.Now().Add(patience); !condition(); time.Sleep(5 * time.Millisecond) {
+	for deadline := time.Now().Add(timeout); !condition(); time.Sleep(5 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			r.t.Fatalf("still waiting until %s", what)
 		}
@@ -168,7 +168,7 @@ func (r *rig) expectRolledBack(l *life) {
 	r.t.Helper()
 	select {
 	case <-l.ended:
-	case <-time.After(patience):
+	case <-time.After(timeout):
 		r.t.Fatal("the disk is not found rolled back")
 	}
 	if _, rolledBack := errors.AsType[membership.RolledBack](l.err); !rolledBack {

@@ -36,7 +36,7 @@ type backups struct {
 
 // findBackups asks those of some nodes that are stores.
 func (s *Salvage) findBackups(ctx context.Context, m *cluster.Map, group uint64, nodes []*clusterpb.Node) (found backups) {
-	ctx, cancel := context.WithTimeout(ctx, surveyPatience)
+	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
 	var mu sync.Mutex
 	var calls sync.WaitGroup

@@ -104,7 +104,7 @@ func (s *Salvage) awaitHeir(ctx context.Context, group uint64, node *clusterpb.N
 		if !s.survey(ctx, []*clusterpb.Node{node}, &fleetpb.Survey{Group: group}, nil)[0].GetRestoring() && !leads(ctx) {
 			return fmt.Errorf("its replica on %s has not begun to lead; see that node's log", node.Name)
 		}
-		if time.Since(began) > restorePatience {
+		if time.Since(began) > restoreTimeout {
 			return fmt.Errorf("%s is still reading it back from its backup, and goes on with that", node.Name)
 		}
 	}

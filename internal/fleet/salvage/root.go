@@ -129,7 +129,7 @@ func (s *Salvage) beginRootEra(ctx context.Context, newest *cluster.Cache, found
 	for _, node := range found.where(silent).nodes() {
 		begin.Silent = append(begin.Silent, node.Id)
 	}
-	founding, cancel := context.WithTimeout(ctx, settlePatience)
+	founding, cancel := context.WithTimeout(ctx, settleTimeout)
 	defer cancel()
 	if _, err := s.Net.Call(founding, cluster.Peer(survivor.node), transport.Calls, kindRefoundRoot, begin); err != nil {
 		return nil, fmt.Errorf("%s has not founded it anew (%s); mend or stop that node", survivor.node.Name, errs.From(err, errs.Unknown).Message)

@@ -25,15 +25,15 @@ const (
 )
 
 const (
-	// surveyPatience outlasts a node's search for the root's leader, and its syncs.
-	surveyPatience = route.Timeout + 2*time.Second
-	// readingPatience bounds the search for rot in a survivor. What lies beyond is found when its heir is copied.
-	readingPatience = surveyPatience / 2
-	// settlePatience bounds each wait for the new group. It goes on by itself afterwards.
-	settlePatience = 40 * time.Second
-	// restorePatience ends the wait for a large backup before the client gives up.
-	restorePatience = time.Minute
-	pollEvery       = 100 * time.Millisecond
+	// surveyTimeout outlasts a node's search for the root's leader, and its syncs.
+	surveyTimeout = route.Timeout + 2*time.Second
+	// readingTimeout bounds the search for rot in a survivor. What lies beyond is found when its heir is copied.
+	readingTimeout = surveyTimeout / 2
+	// settleTimeout bounds each wait for the new group. It goes on by itself afterwards.
+	settleTimeout = 40 * time.Second
+	// restoreTimeout ends the wait for a large backup before the client gives up.
+	restoreTimeout = time.Minute
+	pollEvery      = 100 * time.Millisecond
 	// callTries outlast the back-off of a link to a node that has just restarted.
 	callTries = 12
 )
@@ -87,7 +87,7 @@ func handle[T any, P interface {
 		}
 		go func() {
 			defer func() { <-slots }()
-			ctx, cancel := context.WithTimeout(context.Background(), surveyPatience)
+			ctx, cancel := context.WithTimeout(context.Background(), surveyTimeout)
 			defer cancel()
 			if remains, err := serve(ctx, request); err != nil {
 				reply(nil, errs.From(err, errs.Unavailable))
@@ -100,7 +100,7 @@ func handle[T any, P interface {
 
 // await reports whether something came true in time.
 func await(ctx context.Context, condition func(context.Context) bool) bool {
-	ctx, cancel := context.WithTimeout(ctx, settlePatience)
+	ctx, cancel := context.WithTimeout(ctx, settleTimeout)
 	defer cancel()
 	for ; ctx.Err() == nil; background.Sleep(ctx, pollEvery) {
 		if condition(ctx) {

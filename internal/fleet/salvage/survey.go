@@ -85,7 +85,7 @@ func (all findings) preferring(test func(finding) bool) findings {
 
 // survey asks some nodes at once. Unless `tell` is nil, each is first brought up to that map.
 func (s *Salvage) survey(ctx context.Context, nodes []*clusterpb.Node, request *fleetpb.Survey, tell *cluster.Map) findings {
-	ctx, cancel := context.WithTimeout(ctx, surveyPatience)
+	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
 	all := make(findings, len(nodes))
 	var calls sync.WaitGroup
@@ -145,7 +145,7 @@ func (s *Salvage) answerSurvey(ctx context.Context, survey *fleetpb.Survey) (_ *
 }
 
 func (s *Salvage) weigh(ctx context.Context, group uint64, remains *fleetpb.Remains) {
-	reading, cancel := context.WithTimeout(ctx, readingPatience)
+	reading, cancel := context.WithTimeout(ctx, readingTimeout)
 	defer cancel()
 	var read sync.WaitGroup
 	read.Go(func() { remains.Rotten = s.Server.Host().Rotten(reading, group) })

@@ -81,7 +81,7 @@ func (n *Namespaces) Hold(ctx context.Context, ns *clusterpb.Namespace, kind pb.
 		return nil, err
 	}
 	begin := &pb.Begin{Kind: kind, Ref: ref, LifeMs: uint64(max(n.holdLife, time.Second).Milliseconds()), Salt: rand.Uint64(), Holder: admit.CallerOf(ctx)}
-	if kind == pb.Transaction_KIND_SPILL {
+	if kind == pb.Transaction_KIND_IMPLICIT {
 		begin.ExactConditions, begin.WatchesSources, begin.WaitsForTwins = true, true, true
 	}
 	result, err := n.ProposeHarmless(ctx, ns, &pb.Command{Op: &pb.Command_Begin{Begin: begin}})

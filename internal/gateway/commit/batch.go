@@ -67,8 +67,8 @@ type member struct {
 	// command has the request's ID, and the piece already encoded.
 	command pb.Command
 	// upload has its bytes, complete and hashed, and is nil if there are none.
-	upload  *upload.Upload
-	grounds grounds
+	upload       *upload.Upload
+	verifiedRefs verifiedRefs
 
 	// done ends once these are set. With neither a result nor an error, the log has not tried it.
 	done   sync.WaitGroup
@@ -86,7 +86,7 @@ type member struct {
 // commit returns when the member's batch has ended, which it does in seconds. The client cannot call it off, since
 // others depend on its lease and its buffer.
 func (b *batcher) commit(m *member, id *varvepb.RequestId) {
-	if len(m.grounds.references) > 0 && b.justMissed() {
+	if len(m.verifiedRefs.references) > 0 && b.justMissed() {
 		return
 	}
 	encoded := encodeAsOp(m.piece)

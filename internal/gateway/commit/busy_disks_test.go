@@ -69,13 +69,13 @@ func TestAnUploadInPartsDoesNotExpireWhileItIsReadBack(t *testing.T) {
 	r.wantFile("whole", append(first, last...))
 }
 
-func TestALargeWriteToABranchWaitsForBusyStoresInItsLastQuestion(t *testing.T) {
+func TestALargeWriteToABranchWaitsForBusyStoresInItsLastVerification(t *testing.T) {
 	t.Parallel()
 	disks := &backloggedFS{FS: vfs.Default}
 	r := newRigOn(t, disks, &varvepb.Settings{Protection: new(block.Replicated)}, 0)
 	r.put(Destination{}, "old/a", random(block.MaxBytes))
 	r.put(Destination{}, "old/z", random(wholeBlock))
-	must(t, r.overtake(r.beginRef("branch"), copyOf("old/", "new/", false), func() {
+	must(t, r.changeSource(r.beginRef("branch"), copyOf("old/", "new/", false), func() {
 		disks.busy.Store(true)
 		time.Sleep(200 * time.Millisecond) // However quick the reading was, it is now too old to go by.
 	}))

@@ -54,8 +54,8 @@ type Pipeline struct {
 	batches    batcher
 	released   poison.Pool // of empty publishes
 
-	transactionLife, readingPatience, longestSilence time.Duration
-	// askedAgain, if set, is called between the question and the next attempt of a write that was overtaken. It is for tests.
+	transactionLife, readingTimeout, longestSilence time.Duration
+	// askedAgain, if set, is called between the verification and the next attempt of a write whose source has changed. It is for tests.
 	askedAgain func()
 	// clocks has a *clock for each namespace's ID.
 	clocks sync.Map
@@ -74,7 +74,7 @@ func New(c Config) *Pipeline {
 		asker:           confirm.Asker{Meta: c.Meta, Packs: c.Packs},
 		readings:        readings{open: map[readingKey]*reading{}},
 		transactionLife: cmp.Or(c.TransactionLife, defaultTransactionLife),
-		readingPatience: bind.ProgressTimeout,
+		readingTimeout:  bind.ProgressTimeout,
 		longestSilence:  longestSilence,
 	}
 	pl.batches = batcher{pl: pl, beat: cmp.Or(c.Beat, DefaultBeat)}

@@ -17,7 +17,7 @@ import (
 )
 
 // A receipt or a row says only that a shard was once there, and the log hears of a loss late, or never. So a commit is
-// proposed only on what the stores have said since it was asked for (rule 3). A pack that is to enter needs the word of all
+// proposed only on what the stores have said since it was asked for (rule 3). A pack that is to enter needs verification by all
 // its stores, and is else written again. One that has a row, and so is in repair's care, needs enough of them to be read.
 //
 // Where that fails the gateway still proposes the commit, marked as unconfirmed, since only the log knows whether the request
@@ -26,8 +26,8 @@ import (
 // The stores read every byte for this. A commit that names more than they can read while its client waits goes to the log as
 // a transaction's, marked as unread, and the namespace's leader has them read.
 
-// An upload of more than readBackUploadBytes is spilled, since its client may not wait for the stores to read it back. They have just
-// written it, so it may be larger than what a copy has them read.
+// An upload of more than readBackUploadBytes is staged in an implicit transaction, since its client may not wait for the stores to
+// read it back. They have just written it, so it may be larger than what a copy has them read.
 const readBackUploadBytes = 1 << 30
 
 // confirmUploads returns a refusal like the gate's of the packs whose receipts no longer hold, or nil. It goes round
@@ -41,11 +41,11 @@ func (p *Publish) confirmUploads(uploaded []*blockpb.Pack, patient bool) *pb.Res
 	if patient {
 		confirm = p.pl.packs.ConfirmReceipts
 	}
-	var word packs.Word
+	var verification packs.Verification
 	var unconfirmed []int
 	for i, standing := range confirm(p.ctx, p.ns.Id, uploaded) {
 		if standing.Whole() && !rotten[i] {
-			word.AddWhole(standing)
+			verification.AddWhole(standing)
 		} else {
 			unconfirmed = append(unconfirmed, i)
 		}
@@ -53,9 +53,9 @@ func (p *Publish) confirmUploads(uploaded []*blockpb.Pack, patient bool) *pb.Res
 	if len(unconfirmed) > 0 {
 		return refusalOf(uploaded, unconfirmed)
 	}
-	if p.spill == nil && !p.staging() {
-		p.pl.packs.Renew(p.ctx, &word) // If that fails the word stays old, and the proposal asks for itself.
-		p.heard = word.Heard()
+	if p.implicit == nil && !p.staging() {
+		p.pl.packs.Renew(p.ctx, &verification) // If that fails the verification stays old, and the proposal asks for itself.
+		p.heard = verification.Heard()
 	}
 	return nil
 }
@@ -72,7 +72,7 @@ func refusalOf(uploaded []*blockpb.Pack, places []int) *pb.Result {
 // readBack has the stores read the packs that they had before the last byte came. The later ones they have only just checked.
 func (p *Publish) readBack(uploaded []*blockpb.Pack) (rotten []bool) {
 	rotten = make([]bool, len(uploaded))
-	if p.spill != nil || p.staging() {
+	if p.implicit != nil || p.staging() {
 		return rotten
 	}
 	early := uploaded[:min(p.upload.EarlyPacks(), len(uploaded))]
@@ -87,9 +87,9 @@ func (p *Publish) staging() bool {
 	return p.to.Hold || p.to.Transaction != "" && !names.IsName(p.to.Transaction)
 }
 
-// confirmPiece asks about the blocks that the piece reuses. What a spill copies can wait for its commit, but a skipped
+// confirmPiece asks about the blocks that the piece reuses. What an implicit transaction copies can wait for its commit, but a skipped
 // block cannot, since its sender can still send it. It reports whether they were too many for the stores to read.
-func (p *Publish) confirmPiece(r *request, spills bool) (unread bool, err error) {
+func (p *Publish) confirmPiece(r *request, needsImplicit bool) (unread bool, err error) {
 	if p.to.Hold {
 		return false, nil
 	}
@@ -108,7 +108,7 @@ func (p *Publish) confirmPiece(r *request, spills bool) (unread bool, err error)
 			return false, nil
 		}
 	}
-	if spills {
+	if needsImplicit {
 		return unread, nil
 	}
 	many, err := p.confirmSources(r, p.changes)
@@ -123,7 +123,7 @@ func errSkipped() *errs.Error {
 
 // findDoubted marks the piece if it is the one for which its batch was not proposed.
 func (p *Publish) findDoubted(piece *pb.Commit) (err error) {
-	for _, asked := range p.grounds.references {
+	for _, asked := range p.verifiedRefs.references {
 		if _, piece.Unconfirmed, _, err = p.pl.asker.Few(p.ctx, p.ns, asked); piece.Unconfirmed != nil && asked.Changes[0].Change == nil {
 			piece.Unconfirmed = errSkipped()
 		}
@@ -170,9 +170,9 @@ func (p *Publish) confirm(r *request, asked *pb.ListReferences, now bool) (unrea
 
 // confirmFew confirms nothing if the references are many. It also returns their first page.
 func (p *Publish) confirmFew(asked *pb.ListReferences) (page *pb.References, many bool, err error) {
-	var word packs.Word
-	if page, p.unconfirmed, many, err = p.pl.asker.Into(&word).Few(p.ctx, p.ns, asked); err == nil && !many {
-		p.grounds.add(asked, word.Heard())
+	var verification packs.Verification
+	if page, p.unconfirmed, many, err = p.pl.asker.Into(&verification).Few(p.ctx, p.ns, asked); err == nil && !many {
+		p.verifiedRefs.add(asked, verification.Heard())
 	}
 	return page, many, p.pl.namespaces.CheckSuccessor(p.ctx, p.ns, err)
 }
@@ -191,12 +191,12 @@ func (r *request) confirmTransaction(ctx context.Context, commit *pb.CommitTrans
 	if commit.OnConflict == "ours" {
 		parts = append(parts, pb.ListReferences_OF_OVERRIDDEN)
 	}
-	var word packs.Word
+	var verification packs.Verification
 	var confirmed []*pb.ListReferences
 	for _, of := range parts {
 		asked := &pb.ListReferences{Of: of, Transaction: commit.Transaction, Request: r.id}
 		var page *pb.References
-		if page, commit.Unconfirmed, commit.Unread, err = r.pl.asker.Into(&word).Few(ctx, r.ns, asked); commit.Unconfirmed != nil || commit.Unread || err != nil {
+		if page, commit.Unconfirmed, commit.Unread, err = r.pl.asker.Into(&verification).Few(ctx, r.ns, asked); commit.Unconfirmed != nil || commit.Unread || err != nil {
 			return r.pl.namespaces.CheckSuccessor(ctx, r.ns, err)
 		}
 		if of == pb.ListReferences_OF_TRANSACTION {
@@ -204,21 +204,21 @@ func (r *request) confirmTransaction(ctx context.Context, commit *pb.CommitTrans
 		}
 		confirmed = append(confirmed, asked)
 	}
-	r.evidence = r.pl.evidence(r.ns, nil, grounds{confirmed, word.Heard()})
+	r.evidence = r.pl.evidence(r.ns, nil, verifiedRefs{confirmed, verification.Heard()})
 	return nil
 }
 
-// grounds are the references that the stores have confirmed for a commit, and the time of the oldest answer that it rests on.
-type grounds struct {
+// verifiedRefs are the references that the stores have confirmed for a commit, and the time of the oldest answer that it rests on.
+type verifiedRefs struct {
 	references []*pb.ListReferences
 	heard      time.Time
 }
 
-func (on *grounds) add(asked *pb.ListReferences, heard time.Time) {
-	on.join(grounds{[]*pb.ListReferences{asked}, heard})
+func (on *verifiedRefs) add(asked *pb.ListReferences, heard time.Time) {
+	on.join(verifiedRefs{[]*pb.ListReferences{asked}, heard})
 }
 
-func (on *grounds) join(other grounds) {
+func (on *verifiedRefs) join(other verifiedRefs) {
 	on.references, on.heard = append(on.references, other.references...), packs.Older(on.heard, other.heard)
 }
 
@@ -235,41 +235,41 @@ func (p *Publish) evidence(piece *pb.Commit, written *uploads, r *request) *rout
 	if len(piece.Changes) == 0 {
 		return nil
 	}
-	on := grounds{p.grounds.references, packs.Older(p.grounds.heard, p.heard)}
-	return p.pl.evidenceBy(p.ns, written, on, func(ctx context.Context, ns *clusterpb.Namespace, asked *pb.ListReferences, word *packs.Word) (*errs.Error, error) {
+	on := verifiedRefs{p.verifiedRefs.references, packs.Older(p.verifiedRefs.heard, p.heard)}
+	return p.pl.evidenceBy(p.ns, written, on, func(ctx context.Context, ns *clusterpb.Namespace, asked *pb.ListReferences, verification *packs.Verification) (*errs.Error, error) {
 		if i := slices.IndexFunc(p.readings, func(each joined) bool { return each.given == asked }); i >= 0 && p.mayAskAgain(r) {
-			return p.awaitLastQuestion(ctx, p.readings[i].reading, word)
+			return p.awaitLastVerification(ctx, p.readings[i].reading, verification)
 		}
-		return p.pl.askAboutMany(ctx, ns, asked, word)
+		return p.pl.askAboutMany(ctx, ns, asked, verification)
 	})
 }
 
 // askAboutMany waits for busy stores only as long as the client can.
-func (pl *Pipeline) askAboutMany(ctx context.Context, ns *clusterpb.Namespace, asked *pb.ListReferences, word *packs.Word) (*errs.Error, error) {
-	return pl.asker.Into(word).Awaiting().ForAtMost(pl.longestSilence).Present(ctx, ns, asked)
+func (pl *Pipeline) askAboutMany(ctx context.Context, ns *clusterpb.Namespace, asked *pb.ListReferences, verification *packs.Verification) (*errs.Error, error) {
+	return pl.asker.Into(verification).Awaiting().ForAtMost(pl.longestSilence).Present(ctx, ns, asked)
 }
 
 // evidence lets a commit that has to wait ask again. A new pack then needs all its stores, as it did at first: the commit may have waited
 // for just those that have lost their power, and would be acknowledged with none of its protection left.
-func (pl *Pipeline) evidence(ns *clusterpb.Namespace, entering []*blockpb.Pack, on grounds) *route.Evidence {
+func (pl *Pipeline) evidence(ns *clusterpb.Namespace, entering []*blockpb.Pack, on verifiedRefs) *route.Evidence {
 	return pl.evidenceBy(ns, &uploads{entering: entering}, on, pl.askAboutMany)
 }
 
-type manyAsker func(context.Context, *clusterpb.Namespace, *pb.ListReferences, *packs.Word) (unconfirmed *errs.Error, _ error)
+type manyAsker func(context.Context, *clusterpb.Namespace, *pb.ListReferences, *packs.Verification) (unconfirmed *errs.Error, _ error)
 
-func (pl *Pipeline) evidenceBy(ns *clusterpb.Namespace, written *uploads, on grounds, askAboutMany manyAsker) *route.Evidence {
+func (pl *Pipeline) evidenceBy(ns *clusterpb.Namespace, written *uploads, on verifiedRefs, askAboutMany manyAsker) *route.Evidence {
 	if len(on.references)+len(written.entering)+len(written.ahead) == 0 {
 		return nil
 	}
 	// References that had no bytes may have come to have some.
 	return &route.Evidence{Heard: packs.Older(on.heard, time.Now()), Holds: func(ctx context.Context) (time.Time, bool) {
-		var word packs.Word
-		asker := pl.asker.Into(&word)
+		var verification packs.Verification
+		asker := pl.asker.Into(&verification)
 		for _, asked := range on.references {
 			// If they have become many, other commits have just had the stores read the rest.
 			_, unconfirmed, many, err := asker.Few(ctx, ns, asked)
 			if many && err == nil {
-				unconfirmed, err = askAboutMany(ctx, ns, asked, &word)
+				unconfirmed, err = askAboutMany(ctx, ns, asked, &verification)
 			}
 			if unconfirmed != nil || err != nil {
 				return time.Time{}, false
@@ -279,6 +279,6 @@ func (pl *Pipeline) evidenceBy(ns *clusterpb.Namespace, written *uploads, on gro
 			return time.Time{}, false
 		}
 		written.unconfirmed = asker.Whole(ctx, ns, written.entering)
-		return packs.Older(word.Heard(), time.Now()), len(written.unconfirmed) == 0
+		return packs.Older(verification.Heard(), time.Now()), len(written.unconfirmed) == 0
 	}}
 }

@@ -11,8 +11,8 @@ import (
 	"github.com/tidewater-imaging/varve/internal/storage/packs"
 )
 
-// companyPatience is how long an entry whose packs are stored waits for the rest of its batch, to share its messages and syncs.
-const companyPatience = 20 * time.Millisecond
+// companyTimeout is how long an entry whose packs are stored waits for the rest of its batch, to share its messages and syncs.
+const companyTimeout = 20 * time.Millisecond
 
 // departure is a batch on its way from the stores to the logs. Its entries leave together, unless some wait for a store: those
 // hold up no others, whose receipts would grow old meanwhile.
@@ -23,9 +23,9 @@ type departure struct {
 
 	gate    sync.Mutex
 	entries []*entry
-	// patience runs from when the first entry could leave. Once it has, each of the others leaves as soon as it can.
-	patience *time.Timer
-	apart    bool
+	// timeout runs from when the first entry could leave. Once it has, each of the others leaves as soon as it can.
+	timeout *time.Timer
+	apart   bool
 }
 
 // send makes the bytes durable, and then proposes the entries. It does not wait for the logs, so a namespace
@@ -62,8 +62,8 @@ func (d *departure) consider() {
 	case stored == 0:
 	case d.apart || stored == len(d.entries):
 		d.leave()
-	case d.patience == nil:
-		d.patience = time.AfterFunc(companyPatience, func() {
+	case d.timeout == nil:
+		d.timeout = time.AfterFunc(companyTimeout, func() {
 			d.gate.Lock()
 			defer d.gate.Unlock()
 			d.leave()
@@ -74,8 +74,8 @@ func (d *departure) consider() {
 // leave proposes the entries whose packs are stored.
 func (d *departure) leave() {
 	first, next := !d.apart, time.Duration(0)
-	if d.apart = true; d.patience != nil {
-		d.patience.Stop()
+	if d.apart = true; d.timeout != nil {
+		d.timeout.Stop()
 	}
 	if first {
 		for _, m := range d.takeThoseWithoutBytes() {

@@ -107,13 +107,13 @@ func (e *entry) uploads() (count int) {
 func (e *entry) propose(pl *Pipeline, ended func()) {
 	batch, command := &e.batch, &e.command
 	batch.Packs = e.packRoom[:0]
-	var on grounds
+	var on verifiedRefs
 	for _, u := range e.packs {
 		if err := u.Err; err != nil {
 			if u.MaybeAnothers {
 				err = nil // They go on by themselves.
 			}
-			batch.Packs, on, e.members = nil, grounds{}, failUploads(e.members, err)
+			batch.Packs, on, e.members = nil, verifiedRefs{}, failUploads(e.members, err)
 			break
 		}
 		batch.Packs, on.heard = append(batch.Packs, u.Pack), packs.Older(on.heard, u.Heard)
@@ -124,14 +124,14 @@ func (e *entry) propose(pl *Pipeline, ended func()) {
 	// Copies go first, or the puts beside them would change their sources.
 	copies := 0
 	for i, m := range e.members {
-		if len(m.grounds.references) > 0 {
+		if len(m.verifiedRefs.references) > 0 {
 			copy(e.members[copies+1:], e.members[copies:i])
 			e.members[copies], copies = m, copies+1
 		}
 	}
 	for _, m := range e.members {
 		batch.Commands = append(batch.Commands, &m.command)
-		on.join(m.grounds)
+		on.join(m.verifiedRefs)
 	}
 	answered := pl.leases.Attach(e.ns, command)
 	evidence := pl.evidence(e.ns, batch.Packs, on)

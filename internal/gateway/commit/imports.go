@@ -56,10 +56,10 @@ func changesOf(r *varvepb.ImportRequest) []*varvepb.FeedChange {
 // confirmImport has the stores read the blocks of the versions that a step would make (rule 3). Those of a staged version are read
 // when it commits. A branch's may be too many to wait for, and are looked for as a copy's are.
 func (r *request) confirmImport(ctx context.Context, imported *pb.Import) error {
-	var word packs.Word
-	confirm := r.pl.asker.Into(&word).Sound
+	var verification packs.Verification
+	confirm := r.pl.asker.Into(&verification).Sound
 	if imported.Request.GetPart().GetBranchId() != 0 {
-		confirm = r.pl.asker.Into(&word).Present
+		confirm = r.pl.asker.Into(&verification).Present
 	} else if imported.Request.GetVersions() == nil {
 		return nil
 	}
@@ -82,8 +82,8 @@ func (r *request) confirmImport(ctx context.Context, imported *pb.Import) error 
 		imported.Unconfirmed = errs.New(errs.Unavailable, "the stores do not confirm a block of the import; nothing was applied")
 		imported.Unconfirmed.SendBytes = true
 	} else {
-		var on grounds
-		on.add(asked, word.Heard())
+		var on verifiedRefs
+		on.add(asked, verification.Heard())
 		r.evidence = r.pl.evidence(r.ns, nil, on)
 	}
 	return r.pl.namespaces.CheckSuccessor(ctx, r.ns, err)

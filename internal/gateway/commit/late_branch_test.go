@@ -26,7 +26,7 @@ var branchHistories = map[string]func(r *rig) (meanwhile func()){
 	},
 }
 
-func TestAWriteToABranchThatIsMadeAfterItsQuestionTakesNoRottenFile(t *testing.T) {
+func TestAWriteToABranchThatIsMadeAfterItsVerificationTakesNoRottenFile(t *testing.T) {
 	t.Parallel()
 	for history, prepare := range branchHistories {
 		for name, change := range map[string]*varvepb.Change{
@@ -40,7 +40,7 @@ func TestAWriteToABranchThatIsMadeAfterItsQuestionTakesNoRottenFile(t *testing.T
 				r.put(Destination{}, "r/z", random(100))
 				meanwhile := prepare(r)
 				r.rotCopies(data[wholeBlock-100:])
-				if err := r.overtake("branch", change.CloneVT(), meanwhile); !errs.Is(err, errs.Damaged) && !errs.Is(err, errs.Unavailable) {
+				if err := r.changeSource("branch", change.CloneVT(), meanwhile); !errs.Is(err, errs.Damaged) && !errs.Is(err, errs.Unavailable) {
 					t.Fatalf("got %v, for a write of a file that had rotted before it was asked for", err)
 				}
 			})
@@ -52,13 +52,13 @@ func TestACopyToABranchThatStaysAwayIsNotFound(t *testing.T) {
 	t.Parallel()
 	r := newCopiesRig(t)
 	r.put(Destination{}, "d/z", random(100))
-	if err := r.overtake("branch", copyOfFolder("d/", "v1", "e/"), func() {}); !errs.Is(err, errs.NotFound) {
+	if err := r.changeSource("branch", copyOfFolder("d/", "v1", "e/"), func() {}); !errs.Is(err, errs.NotFound) {
 		t.Fatalf("got %v", err)
 	}
 }
 
-// vouchedMerge is vouched for the commit of a transaction or branch.
-func (r *rig) vouchedMerge(ref string) (land func() error) {
+// verifiedMerge is `verified` for the commit of a transaction or branch.
+func (r *rig) verifiedMerge(ref string) (land func() error) {
 	ns, err := r.namespaces.Lookup(r.t.Context(), tiles)
 	must(r.t, err)
 	request, err := r.newRequest(r.t.Context(), ns, nil)
@@ -83,9 +83,9 @@ func TestAMergeIsNotAcknowledgedOnTheReadingOfAnEarlierWrite(t *testing.T) {
 			t.Parallel()
 			lateFile(t, func(r *rig, _ []byte, rot func()) error {
 				ref := r.beginRef(branch)
-				write := r.vouched(ref, copyOf("old", "e/z", false))
+				write := r.verified(ref, copyOf("old", "e/z", false))
 				rot()
-				merge := r.vouchedMerge(ref)
+				merge := r.verifiedMerge(ref)
 				must(r.t, write())
 				return merge()
 			})
@@ -93,14 +93,14 @@ func TestAMergeIsNotAcknowledgedOnTheReadingOfAnEarlierWrite(t *testing.T) {
 	}
 }
 
-func TestTheMergeOfABranchThatIsMadeAfterItsQuestionHasItRead(t *testing.T) {
+func TestTheMergeOfABranchThatIsMadeAfterItsVerificationHasItRead(t *testing.T) {
 	t.Parallel()
 	for history, prepare := range branchHistories {
 		t.Run(history, func(t *testing.T) {
 			t.Parallel()
 			lateFile(t, func(r *rig, _ []byte, rot func()) error {
 				meanwhile := prepare(r)
-				merge := r.vouchedMerge("branch")
+				merge := r.verifiedMerge("branch")
 				meanwhile()
 				r.mustChange("branch", copyOf("old", "e/z", false))
 				rot()
@@ -117,7 +117,7 @@ func TestALargeMoveInABranchHasNothingReadThatIsWrittenToAnotherFolder(t *testin
 	r.manyPacks("d/")
 	r.fill("d/empty")
 	branch := Destination{Transaction: r.beginRef("branch")}
-	move := r.vouched("branch", copyOf("d/", "e/", true))
+	move := r.verified("branch", copyOf("d/", "e/", true))
 	r.put(branch, "d/z", late)
 	r.put(branch, "other/z", data)
 	r.rotCopies(data[wholeBlock-100:])
@@ -132,9 +132,9 @@ func TestALargeMoveInABranchHasWhatIsWrittenToItsSourceRead(t *testing.T) {
 	lateFile(t, func(r *rig, _ []byte, rot func()) error {
 		r.manyPacks("d/")
 		r.fill("d/empty")
-		first := r.vouched(r.beginRef("branch"), copyOf("old", "d/z", false))
+		first := r.verified(r.beginRef("branch"), copyOf("old", "d/z", false))
 		rot()
-		second := r.vouched("branch", copyOf("d/", "e/", true))
+		second := r.verified("branch", copyOf("d/", "e/", true))
 		must(r.t, first())
 		return r.merged("branch", second())
 	})

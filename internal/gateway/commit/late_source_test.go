@@ -13,8 +13,8 @@ import (
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
-// vouched has the stores answer about a change. It returns what takes that to the log, as if it had left its gateway at once.
-func (r *rig) vouched(to string, change *varvepb.Change) (land func() error) {
+// verified has the stores answer about a change. It returns what takes that to the log, as if it had left its gateway at once.
+func (r *rig) verified(to string, change *varvepb.Change) (land func() error) {
 	p, err := r.Begin(r.t.Context(), Destination{Namespace: tiles, Transaction: to}, 0)
 	must(r.t, err)
 	r.t.Cleanup(p.Close)
@@ -23,21 +23,21 @@ func (r *rig) vouched(to string, change *varvepb.Change) (land func() error) {
 	must(r.t, err)
 	_, err = p.confirmPiece(request, false)
 	must(r.t, err)
-	p.grounds = grounds{} // Else they would be asked again, if the test were slow.
+	p.verifiedRefs = verifiedRefs{} // Else they would be asked again, if the test were slow.
 	return func() error {
 		_, err := p.commitConfirmed(request, nil, false)
 		return err
 	}
 }
 
-// afterLateCommit makes a change that is overtaken by a commit of the data to "d/z". That was read before the change was asked for.
+// afterLateCommit makes a change whose source is changed by a commit of the data to "d/z". That was read before the change was asked for.
 func (r *rig) afterLateCommit(to string, change *varvepb.Change, data []byte, rots bool) error {
 	r.put(Destination{}, "old", data)
-	first := r.vouched("", copyOf("old", "d/z", false))
+	first := r.verified("", copyOf("old", "d/z", false))
 	if rots {
 		r.rotCopies(data[wholeBlock-100:])
 	}
-	second := r.vouched(to, change)
+	second := r.verified(to, change)
 	must(r.t, first())
 	return second()
 }
@@ -171,9 +171,9 @@ func TestAWriteFromARefThatMovesTakesWhatThatNamedWhenItArrived(t *testing.T) {
 					r.fill("d/")
 				}
 				r.put(Destination{}, "other", random(100))
-				first := r.vouched("", copyOf("old", "d/z", false))
+				first := r.verified("", copyOf("old", "d/z", false))
 				r.rotCopies(late[wholeBlock-100:])
-				second := r.vouched(c.branch, c.change)
+				second := r.verified(c.branch, c.change)
 				must(t, first())
 				r.put(Destination{}, "other", random(100))
 				must(t, r.merged(c.branch, second()))
@@ -184,14 +184,14 @@ func TestAWriteFromARefThatMovesTakesWhatThatNamedWhenItArrived(t *testing.T) {
 }
 
 // The file comes after the second attempt's question, too.
-func TestAWriteThatIsOvertakenTwiceIsNotAcknowledgedOnTheReadingOfAnEarlierWrite(t *testing.T) {
+func TestAWriteWhoseSourceChangesTwiceIsNotAcknowledgedOnTheReadingOfAnEarlierWrite(t *testing.T) {
 	t.Parallel()
 	lateFile(t, func(r *rig, _ []byte, rot func()) error {
-		first := r.vouched(r.beginRef("branch"), copyOf("old", "d/z", false))
+		first := r.verified(r.beginRef("branch"), copyOf("old", "d/z", false))
 		rot()
 		r.askedAgain = sync.OnceFunc(func() { must(r.t, first()) })
 		other := func() { r.put(Destination{Transaction: "branch"}, "d/other", random(100)) }
-		return r.merged("branch", r.overtake("branch", copyOf("d/", "e/", false), other))
+		return r.merged("branch", r.changeSource("branch", copyOf("d/", "e/", false), other))
 	})
 }
 
@@ -204,9 +204,9 @@ func TestACopyWithinABranchIsNotAcknowledgedOnTheReadingOfAnEarlierWrite(t *test
 				if large {
 					r.fill("d/")
 				}
-				first := r.vouched(r.beginRef("branch"), copyOf("old", "d/z", false))
+				first := r.verified(r.beginRef("branch"), copyOf("old", "d/z", false))
 				rot()
-				second := r.vouched("branch", copyOf("d/", "e/", true))
+				second := r.verified("branch", copyOf("d/", "e/", true))
 				must(r.t, first())
 				return r.merged("branch", second())
 			})
@@ -219,13 +219,13 @@ func TestALargeCopyIsNotAcknowledgedOnTheReadingOfAnEarlierCommit(t *testing.T) 
 	t.Parallel()
 	lateFile(t, func(r *rig, _ []byte, rot func()) error {
 		r.manyPacks("d/")
-		first := r.vouched("", copyOf("old", "d/z", false))
+		first := r.verified("", copyOf("old", "d/z", false))
 		rot()
 		p, err := r.Begin(r.t.Context(), Destination{Namespace: tiles}, 0)
 		must(r.t, err)
 		defer p.Close()
 		must(r.t, p.Add(copyOf("d/", "e/", false), nil))
-		must(r.t, p.spillPiece())
+		must(r.t, p.stageImplicitly())
 		must(r.t, first())
 		must(r.t, p.Add(putOf("note"), upload.Whole{Reader: bytes.NewReader(nil)}))
 		_, err = p.Commit(nil)
@@ -233,7 +233,7 @@ func TestALargeCopyIsNotAcknowledgedOnTheReadingOfAnEarlierCommit(t *testing.T) 
 	})
 }
 
-// A writer overtakes each question, unless it is made to wait.
+// A writer changes the source after each verification, unless it is made to wait.
 func TestCopiesOfAHotFileFromARefOrWithinABranchEndAndItsWritersDoNotFail(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct{ written, to, ref string }{
@@ -271,13 +271,13 @@ func TestCopiesOfAHotFileFromARefOrWithinABranchEndAndItsWritersDoNotFail(t *tes
 }
 
 // Each write outwaits the freeze before it.
-func TestAWriteThatIsOvertakenEveryTimeIsRefusedWithNothingApplied(t *testing.T) {
+func TestAWriteWhoseSourceChangesEveryTimeIsRefusedWithNothingApplied(t *testing.T) {
 	t.Parallel()
 	r := newCopiesRig(t)
 	branch := r.beginRef("branch")
 	r.askedAgain = func() { r.put(Destination{Transaction: branch}, "d/z", random(100)) }
 	r.askedAgain()
-	if err := r.overtake(branch, copyOf("d/", "e/", false), r.askedAgain); !errs.Is(err, errs.Unavailable) || !errs.From(err, "").Settled {
+	if err := r.changeSource(branch, copyOf("d/", "e/", false), r.askedAgain); !errs.Is(err, errs.Unavailable) || !errs.From(err, "").Settled {
 		t.Fatalf("got %v", err)
 	}
 	if must(t, r.merge(branch, "")); r.describe().Files != 1 {

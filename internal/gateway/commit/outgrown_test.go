@@ -34,7 +34,7 @@ func TestAnUploadOfUnknownSizeThatOutgrowsTheCapIsNotToldToTryAgain(t *testing.T
 	r.wantCode("as the first write of a transaction", r.streamUnsized(empty, 33*mib), errs.Full)
 }
 
-// The pieces that it has spilled are no longer its lease's, but it would need their room again at every try.
+// The pieces that it has staged are no longer its lease's, but it would need their room again at every try.
 func TestAStreamOfManyFilesThatOutgrowsTheCapIsNotToldToTryAgain(t *testing.T) {
 	t.Parallel()
 	for range 3 {

@@ -11,7 +11,7 @@ import (
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
-// A commit that outgrows one log entry is staged, piece by piece, in an implicit transaction: one of the gateway's own, called its spill.
+// A commit that outgrows one log entry is staged, piece by piece, in an implicit transaction: one of the gateway's own.
 
 const (
 	// One entry carries about this much. Its changes are bounded by schema.MaxPieceChanges.
@@ -21,7 +21,7 @@ const (
 	maxChangeBytes = 6 << 20
 )
 
-// makeRoom admits one more change, after spilling the piece if that is full.
+// makeRoom admits one more change, after staging the piece if that is full.
 func (p *Publish) makeRoom(bytes int64) error {
 	full := len(p.changes) == schema.MaxPieceChanges
 	if p.to.Transaction != "" {
@@ -30,7 +30,7 @@ func (p *Publish) makeRoom(bytes int64) error {
 				schema.MaxPieceChanges, namespace.MaxFileBlocks, maxChangeBytes>>20)
 		}
 	} else if full || p.changeBytes > pieceChangeBytes || p.blocks > pieceBlocks {
-		if err := p.spillPiece(); err != nil {
+		if err := p.stageImplicitly(); err != nil {
 			return err
 		}
 	}
@@ -41,7 +41,7 @@ func (p *Publish) makeRoom(bytes int64) error {
 	return nil
 }
 
-func (p *Publish) spillPiece() error {
+func (p *Publish) stageImplicitly() error {
 	if _, err := p.confirmPiece(nil, true); err != nil {
 		return err
 	}
@@ -57,29 +57,29 @@ func (p *Publish) takePiece() (*pb.Commit, error) {
 	return piece, p.store(piece)
 }
 
-// commitAsSpill stages the last piece, and commits them all.
-func (p *Publish) commitAsSpill(last *pb.Commit, r *request, options *varvepb.CommitOptions) (*varvepb.Outcome, error) {
+// commitAsImplicit stages the last piece, and commits them all.
+func (p *Publish) commitAsImplicit(last *pb.Commit, r *request, options *varvepb.CommitOptions) (*varvepb.Outcome, error) {
 	last.Options, last.Freezes, p.triesLeft = nil, false, 0
 	if err := p.stage(last); err != nil {
 		return nil, r.doubt.Explain(err)
 	}
-	commit := &pb.CommitTransaction{Transaction: p.spill.Ref, Options: options}
+	commit := &pb.CommitTransaction{Transaction: p.implicit.Ref, Options: options}
 	if err := r.confirmTransaction(p.ctx, commit); err != nil {
 		return nil, r.doubt.Explain(err)
 	}
-	// From here on the log sees the spill through, or ends it. If the log never hears of the commit, it expires.
-	p.spill.Leave()
+	// From here on the log sees the implicit transaction through, or ends it. If the log never hears of the commit, it expires.
+	p.implicit.Leave()
 	return r.decide(p.ctx, &pb.Command{Op: &pb.Command_CommitTransaction{CommitTransaction: commit}})
 }
 
 func (p *Publish) stage(piece *pb.Commit) (err error) {
-	if p.spill == nil {
-		if p.spill, err = p.pl.namespaces.Hold(p.ctx, p.ns, pb.Transaction_KIND_SPILL, ""); err != nil {
+	if p.implicit == nil {
+		if p.implicit, err = p.pl.namespaces.Hold(p.ctx, p.ns, pb.Transaction_KIND_IMPLICIT, ""); err != nil {
 			return err
 		}
 	}
-	if piece.Transaction, piece.CopiesHead = p.spill.Ref, nil; slices.ContainsFunc(piece.Changes, namespace.CopiesInPlace) {
-		piece.CopiesHead = new(uint64) // A spill knows when the stores were asked.
+	if piece.Transaction, piece.CopiesHead = p.implicit.Ref, nil; slices.ContainsFunc(piece.Changes, namespace.CopiesInPlace) {
+		piece.CopiesHead = new(uint64) // An implicit transaction knows when the stores were asked.
 	}
 	if err = p.sendOwn(piece); errs.Is(err, errs.NotFound) && !errs.From(err, "").StaleRequest {
 		return errs.New(errs.Unavailable, "the commit's pieces were let go before it was complete; nothing was applied")
@@ -95,9 +95,9 @@ func (p *Publish) sendPacksAhead(piece *pb.Commit) error {
 		if err := p.sendOwn(ahead); err != nil {
 			return err
 		}
-		if piece.Packs = piece.Packs[packsPerPiece:]; p.spill == nil && !p.staging() {
+		if piece.Packs = piece.Packs[packsPerPiece:]; p.implicit == nil && !p.staging() {
 			p.ahead = append(p.ahead, ahead.Packs...)
-			p.grounds.join(grounds{heard: p.heard})
+			p.verifiedRefs.join(verifiedRefs{heard: p.heard})
 		}
 	}
 	return nil

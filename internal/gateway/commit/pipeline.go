@@ -22,7 +22,7 @@
 //
 // Some publishes take a longer way. One that has several pieces, or more bytes than the stores can verify while its client
 // waits, is staged in an implicit transaction and committed as that (pieces.go). One whose source changes between stages
-// 2 and 4 is verified again (overtaken.go). A write without bytes, such as a snapshot, enters at decide (request.go).
+// 2 and 4 is verified again (source_changed.go). A write without bytes, such as a snapshot, enters at decide (request.go).
 //
 // # Invariants
 //
@@ -93,7 +93,7 @@ type Destination struct {
 // Publish is one commit in the making: its changes are added, its bytes go to the stores as they
 // come, and Commit makes them visible at once. It is for one goroutine, and must be closed.
 //
-// A commit that outgrows one log entry is spilled, piece by piece, into a transaction of the gateway's own.
+// A commit that outgrows one log entry is staged, piece by piece, in an implicit transaction.
 type Publish struct {
 	pl        *Pipeline
 	ctx       context.Context
@@ -108,11 +108,11 @@ type Publish struct {
 	changes     []*pb.Change
 	blocks      int
 	changeBytes int64
-	// unconfirmed says why the stores do not vouch for what it reuses.
-	unconfirmed *errs.Error
-	grounds     grounds
-	readings    []joined
-	asked       moment
+	// unconfirmed says why the stores do not verify what it reuses.
+	unconfirmed  *errs.Error
+	verifiedRefs verifiedRefs
+	readings     []joined
+	asked        moment
 	// stillAsking is the reading whose last question has outlasted this attempt.
 	stillAsking *reading
 	// triesLeft is how often it may yet verify its sources again, if others overtake it.
@@ -134,11 +134,11 @@ type Publish struct {
 	// sourceHolds keep the versions that such refs have named from expiring.
 	sourceHolds map[string]*bind.Held
 
-	upload *upload.Upload // nil until the first put
-	spill  *bind.Held     // nil until it is needed
-	clock  *clock         // likewise
-	rerun  *rerun         // nil unless LookUp has found its key
-	repeat repeat
+	upload   *upload.Upload // nil until the first put
+	implicit *bind.Held     // nil until it is needed
+	clock    *clock         // likewise
+	rerun    *rerun         // nil unless LookUp has found its key
+	repeat   repeat
 	// written are its large files.
 	written []Written
 	// leave stops renewing the client's transaction, and the upload that it completes.
@@ -299,32 +299,32 @@ func (p *Publish) commit(options *varvepb.CommitOptions, w *admit.Write) (*varve
 	if p.rerun != nil {
 		return p.rerun.answer(options)
 	}
-	spills := p.spill != nil || p.to.Transaction == "" && (p.blocks > pieceBlocks || p.upload != nil && p.upload.WrittenBytes() > readBackUploadBytes)
+	needsImplicit := p.implicit != nil || p.to.Transaction == "" && (p.blocks > pieceBlocks || p.upload != nil && p.upload.WrittenBytes() > readBackUploadBytes)
 	began := time.Now()
-	unread, err := p.confirmPiece(r, spills)
-	if len(p.grounds.references) > 0 {
+	unread, err := p.confirmPiece(r, needsImplicit)
+	if len(p.verifiedRefs.references) > 0 {
 		p.pl.noteSince(stages.WriteVerify, began, 1)
 	}
 	if err != nil {
 		return nil, r.doubt.Explain(err)
 	}
-	return p.commitConfirmed(r, options, spills || unread && p.to.Transaction == "")
+	return p.commitConfirmed(r, options, needsImplicit || unread && p.to.Transaction == "")
 }
 
 // commitConfirmed follows the stores' answer about what the last piece reuses.
-func (p *Publish) commitConfirmed(r *request, options *varvepb.CommitOptions, spills bool) (*varvepb.Outcome, error) {
+func (p *Publish) commitConfirmed(r *request, options *varvepb.CommitOptions, needsImplicit bool) (*varvepb.Outcome, error) {
 	piece := p.describePiece(&p.room.piece)
 	piece.Call, piece.Attempt, piece.Awaited = p.to.Call, p.to.Attempt, p.to.Transaction != ""
-	if p.gathered = !spills && p.small(); !p.gathered {
-		if !spills && p.smallButForItsBlocks() {
+	if p.gathered = !needsImplicit && p.small(); !p.gathered {
+		if !needsImplicit && p.smallButForItsBlocks() {
 			time.Sleep(p.pl.batches.untilNextBatch())
 		}
 		if err := p.storeRest(piece); err != nil {
 			return nil, r.doubt.Explain(err)
 		}
 	}
-	if spills {
-		return p.commitAsSpill(piece, r, options)
+	if needsImplicit {
+		return p.commitAsImplicit(piece, r, options)
 	}
 	piece.Options, piece.CopiesHead, piece.CopiesWritten = options, p.asked.copiesHead, p.asked.copiesWritten
 	if piece.Unconfirmed = cmp.Or(piece.Unconfirmed, p.unresolved); p.gathered && p.upload == nil {
@@ -333,10 +333,10 @@ func (p *Publish) commitConfirmed(r *request, options *varvepb.CommitOptions, sp
 	result, err := p.send(piece, r)
 	switch {
 	case err != nil:
-	case result.Overtaken && p.to.Transaction != "":
-		result, err = p.sendOvertaken(piece, r)
-	case result.Overtaken || result.TooLarge:
-		return p.commitAsSpill(piece, r, options)
+	case result.SourceChanged && p.to.Transaction != "":
+		result, err = p.sendAfterSourceChanged(piece, r)
+	case result.SourceChanged || result.TooLarge:
+		return p.commitAsImplicit(piece, r, options)
 	}
 	return r.conclude(p.ctx, result, err)
 }
@@ -419,7 +419,7 @@ func (p *Publish) attempt(piece *pb.Commit, r *request, rewrites int) (*pb.Resul
 	}
 	written := &uploads{entering: piece.Packs, ahead: p.ahead}
 	r.evidence = nil
-	if p.spill == nil && !p.staging() && piece.Unconfirmed == nil {
+	if p.implicit == nil && !p.staging() && piece.Unconfirmed == nil {
 		r.evidence = p.evidence(piece, written, r)
 	}
 	began := time.Now()
@@ -437,7 +437,7 @@ func (p *Publish) attempt(piece *pb.Commit, r *request, rewrites int) (*pb.Resul
 // shareEntry has the next batch store the piece's bytes and propose it.
 func (p *Publish) shareEntry(piece *pb.Commit, r *request) (*pb.Result, error) {
 	m := &p.room.member
-	if m.ns, m.piece, m.grounds = p.ns, piece, p.grounds; p.upload != nil && p.upload.GatheredBytes() > 0 {
+	if m.ns, m.piece, m.verifiedRefs = p.ns, piece, p.verifiedRefs; p.upload != nil && p.upload.GatheredBytes() > 0 {
 		m.upload = p.upload
 	}
 	p.pl.batches.commit(m, r.id)
@@ -466,9 +466,9 @@ func (p *Publish) remedy(piece *pb.Commit, r *request, result *pb.Result, rewrit
 		}
 	}
 	switch {
-	case result.GetOvertaken() && p.triesLeft > 0:
+	case result.GetSourceChanged() && p.triesLeft > 0:
 		return true, p.verifyAgain(piece, r, result.Sources)
-	case result.GetOvertaken():
+	case result.GetSourceChanged():
 		return false, nil
 	case len(result.GetRefusals()) > 0 && rewrites < maxRewrites:
 		time.Sleep(time.Duration(rewrites) * gatePause)
@@ -516,8 +516,8 @@ func (p *Publish) Close() {
 	if p.upload != nil {
 		p.upload.Close()
 	}
-	if p.spill != nil {
-		p.spill.Release()
+	if p.implicit != nil {
+		p.implicit.Release()
 	}
 	for _, r := range p.readings {
 		p.pl.readings.end(r.reading)

@@ -160,8 +160,8 @@ func TestNoClientCanCommitAPartOfAnotherOnesPublish(t *testing.T) {
 	}
 	open, err := r.ListTransactions(t.Context(), &varvepb.ListTransactionsRequest{Namespace: tiles})
 	must(t, err)
-	spill := open.Transactions[0].Ref
-	for _, ref := range []string{spill, "txn-" + strings.TrimPrefix(spill, "_spill-")} {
+	implicit := open.Transactions[0].Ref
+	for _, ref := range []string{implicit, "txn-" + strings.TrimPrefix(implicit, "_spill-")} {
 		if _, err := r.CommitTransaction(t.Context(), &varvepb.CommitTransactionRequest{Namespace: tiles, Transaction: ref}); err == nil {
 			t.Fatalf("%s was committed", ref)
 		}
@@ -235,7 +235,7 @@ func TestEveryReadGivesATransactionItsWholeLifeAgain(t *testing.T) {
 	}
 }
 
-func TestALargeCommitThatIsSentAgainLeavesNoSpillOpen(t *testing.T) {
+func TestALargeCommitThatIsSentAgainLeavesNoImplicitTransactionOpen(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, nil, time.Hour)
 	send := func(options *varvepb.CommitOptions) (*varvepb.Outcome, error) {

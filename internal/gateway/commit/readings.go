@@ -54,24 +54,24 @@ type reading struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	expiry *time.Timer
-	// These are the first attempt's. A later one's own would say that nothing had overtaken it.
+	// These are the first attempt's. A later one's own would say that its source had not changed.
 	asked      moment
 	references *pb.ListReferences
 	holds      map[string]*bind.Held
-	question
+	lastVerification
 	// last asks whether the stores still have it all. The lock of the readings guards it.
-	last *question
+	last *lastVerification
 }
 
 // question has its answer once done is closed.
-type question struct {
-	done        chan struct{}
-	word        packs.Word
-	unconfirmed *errs.Error
-	err         error
+type lastVerification struct {
+	done         chan struct{}
+	verification packs.Verification
+	unconfirmed  *errs.Error
+	err          error
 }
 
-func (q *question) answered() bool {
+func (q *lastVerification) answered() bool {
 	select {
 	case <-q.done:
 		return true
@@ -162,14 +162,14 @@ func (p *Publish) awaitReading(r *request, asked *pb.ListReferences) error {
 		select {
 		case <-reading.done:
 			p.unconfirmed, p.asked = reading.unconfirmed.CloneVT(), reading.asked
-			p.grounds.join(grounds{[]*pb.ListReferences{asked}, reading.began})
+			p.verifiedRefs.join(verifiedRefs{[]*pb.ListReferences{asked}, reading.began})
 			return errs.Copy(reading.err)
 		case <-p.ctx.Done():
 			if !r.askable && len(r.writeName) == 0 {
 				return errGivenUp()
 			}
-			p.readings = nil // Its client may only have lost patience.
-		case <-time.After(p.pl.readingPatience):
+			p.readings = nil // Its client may only have timed out.
+		case <-time.After(p.pl.readingTimeout):
 			if !r.askable && time.Since(reading.began) > longestReading && !p.sentBytes() && p.ctx.Value(noRequestIDsKey{}) == nil {
 				return errs.New(errs.Unavailable, "the stores need longer to check the bytes that it names than a call may last; "+
 					"give the write a request_id and a write_name, so that it can ask again; nothing was applied")
@@ -191,17 +191,17 @@ func (p *Publish) renewReadings() {
 	}
 }
 
-// awaitLastQuestion lets that go on between attempts too. But only an answer that comes while one waits is new enough for it.
-func (p *Publish) awaitLastQuestion(ctx context.Context, r *reading, word *packs.Word) (unconfirmed *errs.Error, _ error) {
+// awaitLastVerification lets that go on between attempts too. But only an answer that comes while one waits is new enough for it.
+func (p *Publish) awaitLastVerification(ctx context.Context, r *reading, verification *packs.Verification) (unconfirmed *errs.Error, _ error) {
 	pl, ns := p.pl, p.ns
 	pl.readings.mu.Lock()
 	q := r.last
 	if q == nil || q.answered() {
-		q = &question{done: make(chan struct{})}
+		q = &lastVerification{done: make(chan struct{})}
 		r.last = q
 		go func() {
 			defer close(q.done)
-			q.unconfirmed, q.err = pl.asker.Into(&q.word).Awaiting().Present(r.ctx, ns, r.references)
+			q.unconfirmed, q.err = pl.asker.Into(&q.verification).Awaiting().Present(r.ctx, ns, r.references)
 		}()
 	}
 	pl.readings.mu.Unlock()
@@ -209,7 +209,7 @@ func (p *Publish) awaitLastQuestion(ctx context.Context, r *reading, word *packs
 	defer p.renewReadings()
 	select {
 	case <-q.done:
-		word.Join(&q.word)
+		verification.Join(&q.verification)
 		return q.unconfirmed, q.err
 	case <-ctx.Done():
 	case <-time.After(bind.ProgressTimeout):

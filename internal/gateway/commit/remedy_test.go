@@ -31,7 +31,7 @@ func (r *rig) beginCopy(from, to string) *smallPublish {
 	return &smallPublish{Publish: p}
 }
 
-func TestACopyIsNotOvertakenByAPutOfItsOwnBatch(t *testing.T) {
+func TestACopysSourceIsNotChangedByAPutOfItsOwnBatch(t *testing.T) {
 	t.Parallel()
 	r, old := newRig(t, nil, 0), random(100)
 	r.put(Destination{}, "a", old)
@@ -43,11 +43,11 @@ func TestACopyIsNotOvertakenByAPutOfItsOwnBatch(t *testing.T) {
 	r.wantFile("b", old)
 }
 
-func TestACopyThatIsOvertakenTwiceHasTheNextWriterOfItsSourceWait(t *testing.T) {
+func TestACopyWhoseSourceChangesTwiceHasItsNextWriterWait(t *testing.T) {
 	t.Parallel()
 	r, second, third := newRig(t, nil, 0), random(100), random(100)
 	r.put(Destination{}, "a", random(100))
-	land := r.vouched("", copyOf("a", "b", false))
+	land := r.verified("", copyOf("a", "b", false))
 	r.put(Destination{}, "a", random(100))
 	var writer sync.WaitGroup
 	writes := []func(){

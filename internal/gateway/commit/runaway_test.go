@@ -30,14 +30,14 @@ func TestALargeCommitThatItsSenderHasLeftToTheLogCanBeAborted(t *testing.T) {
 		answered <- err
 	}()
 
-	var spill *varvepb.Transaction
+	var implicit *varvepb.Transaction
 	r.eventually("the copy is under way", func() bool {
 		if open, _ := r.ListTransactions(t.Context(), &varvepb.ListTransactionsRequest{Namespace: tiles}); len(open.Transactions) > 0 {
-			spill = open.Transactions[0]
+			implicit = open.Transactions[0]
 		}
-		return spill.GetChanges() > 0
+		return implicit.GetChanges() > 0
 	})
-	_, err = r.AbortTransaction(t.Context(), &varvepb.TransactionRequest{Namespace: tiles, Transaction: spill.Ref})
+	_, err = r.AbortTransaction(t.Context(), &varvepb.TransactionRequest{Namespace: tiles, Transaction: implicit.Ref})
 	must(t, err)
 	// It is unavailable if its last message was still on its way.
 	if err := <-answered; !errs.Is(err, errs.Invalid) && !errs.Is(err, errs.Unavailable) {

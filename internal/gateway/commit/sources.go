@@ -13,8 +13,8 @@ import (
 type sourceBase struct {
 	version  uint64
 	firstRef string
-	// several is set once another ref has counted from it, and overtaken once a ref has been held at a later version.
-	several, overtaken bool
+	// several is set once another ref has counted from it, and movedOn once a ref has been held at a later version.
+	several, movedOn bool
 }
 
 // resolveSource spares many changes from one ref a query each. An idempotency key compares the ref as it was given, since
@@ -63,13 +63,13 @@ func (p *Publish) fixSource(ref *string) error {
 	}
 	*ref = names.VersionRef(from.version) + strings.TrimPrefix(given, base)
 	if p.sourceHolds != nil && p.sourceHolds[given] == nil {
-		overtaken, err := p.holdSource(given, *ref)
+		movedOn, err := p.holdSource(given, *ref)
 		if err != nil {
 			return err
 		}
-		from.overtaken = from.overtaken || overtaken
+		from.movedOn = from.movedOn || movedOn
 	}
-	if from.several = from.several || given != from.firstRef; from.several && from.overtaken {
+	if from.several = from.several || given != from.firstRef; from.several && from.movedOn {
 		return errs.New(errs.Unavailable, "a version that %s or %s named expired before it could be held, so they would not count from the same one", from.firstRef, given)
 	}
 	if held := p.sourceHolds[given]; held != nil {
@@ -80,15 +80,15 @@ func (p *Publish) fixSource(ref *string) error {
 
 // holdSource takes what a ref names now, if what it named a moment ago has expired already. A ref that names nothing is left to the log,
 // which may have an earlier answer to the request. Any other failure ends the attempt, since the version could expire without a hold.
-func (p *Publish) holdSource(given, fixed string) (overtaken bool, _ error) {
+func (p *Publish) holdSource(given, fixed string) (movedOn bool, _ error) {
 	held, err := p.pl.namespaces.Hold(p.ctx, p.ns, pb.Transaction_KIND_READ_ONLY, fixed)
-	if overtaken = errs.Is(err, errs.NotFound); overtaken {
+	if movedOn = errs.Is(err, errs.NotFound); movedOn {
 		held, err = p.pl.namespaces.Hold(p.ctx, p.ns, pb.Transaction_KIND_READ_ONLY, given)
 	}
 	switch {
 	case err == nil:
 		p.sourceHolds[given] = held
-		return overtaken, nil
+		return movedOn, nil
 	case errs.Is(err, errs.NotFound) || errs.Is(err, errs.Damaged) || errs.Is(err, errs.Invalid):
 		return false, nil
 	}

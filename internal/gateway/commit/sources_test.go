@@ -21,7 +21,7 @@ func TestALargeCommitPublishesWhatItsRefNamedWhenItArrived(t *testing.T) {
 	must(t, err)
 	defer p.Close()
 	must(t, p.Add(copyOfFolder("d/", "~1", "e/"), nil))
-	must(t, p.spillPiece())
+	must(t, p.stageImplicitly())
 	r.put(Destination{}, "other", random(100))
 	must(t, p.Add(putOf("note"), upload.Whole{Reader: bytes.NewReader(nil)}))
 	_, err = p.Commit(nil)

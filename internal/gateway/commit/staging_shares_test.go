@@ -98,7 +98,7 @@ func TestALoneJobOfAKeyHasTheWholeCap(t *testing.T) {
 		must(t, lone.write(only, 200<<10))
 		must(t, lone.write(only, 200<<10))
 	})
-	t.Run("a stream that spills", func(t *testing.T) {
+	t.Run("a stream in an implicit transaction", func(t *testing.T) {
 		lone := newSmallCapRig(t).withKey("lone")
 		p, err := lone.Begin(lone.ctx, Destination{Namespace: tiles}, upload.UnknownSize)
 		must(t, err)

@@ -61,7 +61,7 @@ func (pl *Pipeline) AbortTransaction(ctx context.Context, r *varvepb.Transaction
 	}
 	ns, err := pl.namespaces.Lookup(ctx, r.Namespace)
 	command := bind.AbortCommand(r.Transaction)
-	if command.GetAbort().ByClient = names.IsSpill(r.Transaction); !command.GetAbort().ByClient {
+	if command.GetAbort().ByClient = names.IsImplicit(r.Transaction); !command.GetAbort().ByClient {
 		err = cmp.Or(err, checkRef(r.Transaction))
 	}
 	if err != nil {
@@ -75,7 +75,7 @@ func (pl *Pipeline) AbortTransaction(ctx context.Context, r *varvepb.Transaction
 	case err != nil:
 		return nil, err
 	case result.Error != nil && command.GetAbort().ByClient:
-		return nil, doubt.Explain(pl.namespaces.CheckSuccessor(ctx, ns, result.Error)) // An earlier attempt may have ended the spill.
+		return nil, doubt.Explain(pl.namespaces.CheckSuccessor(ctx, ns, result.Error)) // An earlier attempt may have ended the transaction.
 	case result.Error != nil:
 		// A transaction's end is final, so no earlier attempt can have had another answer.
 		result.Error.Settled = true
@@ -84,7 +84,7 @@ func (pl *Pipeline) AbortTransaction(ctx context.Context, r *varvepb.Transaction
 	return &varvepb.AbortTransactionResponse{}, nil
 }
 
-// checkRef keeps clients away from spills, whose refs they can see in a listing.
+// checkRef keeps clients away from implicit transactions, whose refs they can see in a listing.
 func checkRef(ref string) error {
 	if !names.MayTakeWrites(ref) {
 		return errs.New(errs.Invalid, "%.80q names neither a client's transaction nor a branch", ref)

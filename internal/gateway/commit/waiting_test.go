@@ -23,7 +23,7 @@ func TestALargeCopyOnABranchGoesOnBeingReadBetweenItsClientsAttempts(t *testing.
 	to := Destination{Transaction: r.beginRef("branch")}
 	clock, err := r.readClock(t.Context(), r.maps.Map().Namespace(tiles))
 	must(t, err)
-	r.readingPatience = time.Nanosecond
+	r.readingTimeout = time.Nanosecond
 	options, attempts := &varvepb.CommitOptions{RequestId: clock.mint()}, 0
 	r.eventually("the copy is acknowledged", func() bool {
 		_, err := r.publish(to, options, &pb.Change{Change: copyOf("old/", "new/", false)}, nil)

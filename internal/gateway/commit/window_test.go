@@ -54,7 +54,7 @@ func (r *rig) wantSoundOrDamaged(path string, data []byte) (damaged bool) {
 	return damaged
 }
 
-// The test is the gateway, whose proposal is held up after all the stores have vouched for its pack.
+// The test is the gateway, whose proposal is held up after all the stores have verified its pack.
 func TestAnUploadThatIsLostAfterTheStoresLastAnswerReadsAsDamaged(t *testing.T) {
 	t.Parallel()
 	r, data := newCopiesRig(t), random(wholeBlock)
@@ -63,7 +63,7 @@ func TestAnUploadThatIsLostAfterTheStoresLastAnswerReadsAsDamaged(t *testing.T) 
 	must(t, err)
 	piece, err := p.takePiece()
 	must(t, err)
-	r.eventually("the stores vouch for the upload", func() bool { return p.confirmUploads(piece.Packs, true) == nil })
+	r.eventually("the stores verify the upload", func() bool { return p.confirmUploads(piece.Packs, true) == nil })
 	r.removeCopies(data)
 	result, err := r.meta.Propose(t.Context(), p.ns, &pb.Command{Request: request.id, Op: &pb.Command_Commit{Commit: piece}}, new(route.Doubt))
 	must(t, err)

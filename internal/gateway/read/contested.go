@@ -13,14 +13,14 @@ import (
 
 // Bounds on the contested paths of one diff.
 const (
-	maxContested      = 10_000
-	contestedPatience = 5 * time.Second
+	maxContested     = 10_000
+	contestedTimeout = 5 * time.Second
 )
 
 // contested returns, in order, the paths at which the merge of a branch or a transaction would stop, and whether there may be more.
 func (rd *Reader) contested(ctx context.Context, namespace, ref string) (found []*varvepb.Contested, more bool, _ error) {
 	byPath, next := map[string]*varvepb.Contested{}, &pb.Review{}
-	for began := time.Now(); next != nil && len(byPath) <= maxContested && time.Since(began) < contestedPatience; {
+	for began := time.Now(); next != nil && len(byPath) <= maxContested && time.Since(began) < contestedTimeout; {
 		answer, err := rd.askByName(ctx, namespace, &pb.Query{Ref: ref, Op: &pb.Query_Review{Review: next}})
 		if errs.Is(err, errs.Invalid) {
 			break // The namespace is below level 2.

@@ -34,7 +34,7 @@ const (
 	atOnceBlocks      = 16
 )
 
-const holdPatience = 2 * time.Second
+const holdTimeout = 2 * time.Second
 
 // Reader answers what clients ask of namespaces.
 type Reader struct {
@@ -170,7 +170,7 @@ func (rd *Reader) Open(ctx context.Context, a Address) (*Download, error) {
 	if !d.first.Expires || d.branch {
 		return d, nil
 	}
-	holdCtx, cancel := context.WithTimeout(ctx, holdPatience)
+	holdCtx, cancel := context.WithTimeout(ctx, holdTimeout)
 	defer cancel()
 	// The head is held as the log finds it, since the version that was just read may have expired already.
 	h, err := rd.namespaces.Hold(holdCtx, d.ns, pb.Transaction_KIND_READ_ONLY, a.Ref)
@@ -301,20 +301,20 @@ func (d *Download) read(ctx context.Context, p piece, data []byte) error {
 		return err
 	}
 	query := d.again(Range{Offset: p.fileOffset, Length: 1})
-	query.GetLocate().Fallbacks = true
+	query.GetLocate().PreviousCopies = true
 	askLeader := func(query *pb.Query) (*pb.Answer, error) {
 		answer, _, err := d.rd.meta.Query(ctx, d.ns, query)
 		return answer, err
 	}
 	answer, lookupErr := d.askAgain(query, askLeader)
-	if found := answer.GetLocated(); lookupErr == nil && len(found.Fallbacks) > 0 && proto.Equal(found.Places[0], p.place) {
-		for _, place := range found.Fallbacks {
-			fallbackErr := d.rd.packs.Read(ctx, d.ns.Id, place, p.offset, data)
-			if fallbackErr == nil || ctx.Err() != nil {
-				return fallbackErr
+	if found := answer.GetLocated(); lookupErr == nil && len(found.PreviousCopies) > 0 && proto.Equal(found.Places[0], p.place) {
+		for _, place := range found.PreviousCopies {
+			previousCopyErr := d.rd.packs.Read(ctx, d.ns.Id, place, p.offset, data)
+			if previousCopyErr == nil || ctx.Err() != nil {
+				return previousCopyErr
 			}
-			if !errs.Is(fallbackErr, errs.Damaged) {
-				err = fallbackErr // The block may come back.
+			if !errs.Is(previousCopyErr, errs.Damaged) {
+				err = previousCopyErr // The block may come back.
 			}
 		}
 		// They may have ended meanwhile, since the block has moved on.

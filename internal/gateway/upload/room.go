@@ -49,11 +49,11 @@ func (u *Upload) startFilling(scheme *block.Scheme, blockBytes int) (weight int6
 		return 0, nil
 	}
 	weight = u.up.Limits.FillingWeight(min(bufferBytes*3/2, block.CodedBytes(scheme, u.blockBytes())))
-	patience := admit.MemoryTimeout
+	timeout := admit.MemoryTimeout
 	if u.spooled {
-		patience, u.spooled = 0, false // It has waited for these senders before.
+		timeout, u.spooled = 0, false // It has waited for these senders before.
 	}
-	return weight, u.up.Limits.Filling.Take(u.ctx, u.flow, weight, patience)
+	return weight, u.up.Limits.Filling.Take(u.ctx, u.flow, weight, timeout)
 }
 
 func (u *Upload) shares() *admission.Shares {

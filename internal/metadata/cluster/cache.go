@@ -66,7 +66,7 @@ func (c *Cache) replace(m *Map) {
 	close(c.current.Swap(&cached{m: m, replaced: make(chan struct{})}).replaced)
 }
 
-// WhileUp returns a context that also ends once a node is marked down, for a call that would otherwise wait out its patience.
+// WhileUp returns a context that also ends once a node is marked down, for a call that would otherwise wait out its timeout.
 func (c *Cache) WhileUp(ctx context.Context, node uint32) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(ctx)
 	go func() {

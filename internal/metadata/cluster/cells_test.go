@@ -168,7 +168,7 @@ func TestCellsKeepFourLossesAmongFourHundredStoresAsHarmless(t *testing.T) {
 		sets[setOfStores(p.Chosen)] = true
 	}
 	for lost := uint32(5); lost < 400; lost += 10 {
-		nodes = changed(nodes, writeOff, lost)
+		nodes = changed(nodes, declareDead, lost)
 		repaired(t, mapOfStores(nodes), packs, lost)
 	}
 	spared, mended := fatalShare(sets), fatalShare(setsOfPacks(packs))

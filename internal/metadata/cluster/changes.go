@@ -71,7 +71,7 @@ func (m *Map) changeReplica(replicaSet *clusterpb.ReplicaSet, change *clusterpb.
 		replica.Stage = Voter
 	case act == clusterpb.Act_ACT_DISMISS && (replica.Stage == Admitted || replica.Stage == Voter):
 		return dismiss(replicaSet, replica)
-	case act == clusterpb.Act_ACT_STRIKE && (replica.Stage == Learner || replica.Stage == Leaving):
+	case act == clusterpb.Act_ACT_REMOVE && (replica.Stage == Learner || replica.Stage == Leaving):
 		replicaSet.Replicas = slices.DeleteFunc(replicaSet.Replicas, func(other *clusterpb.Replica) bool { return other == replica })
 	case act == clusterpb.Act_ACT_LOSE && !replica.Lost:
 		replica.Lost = true
@@ -90,7 +90,7 @@ func (m *Map) formerAfter(change *clusterpb.ReplicaChange, namespace *clusterpb.
 	switch act := change.Act; {
 	case act == clusterpb.Act_ACT_FORGET:
 		former = slices.DeleteFunc(former, func(other uint64) bool { return other == change.Replica })
-	case act == clusterpb.Act_ACT_STRIKE && change.Remember && m.Replica(change.Group, id).Stage == Leaving && !m.Lost(change.Group, id):
+	case act == clusterpb.Act_ACT_REMOVE && change.Remember && m.Replica(change.Group, id).Stage == Leaving && !m.Lost(change.Group, id):
 		former = append(former, change.Replica)
 	}
 	room := max(0, maxReplicas-len(namespace.ReplicaSet.Replicas))

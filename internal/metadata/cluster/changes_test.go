@@ -34,7 +34,7 @@ func TestOnlyAMapThatKnewAReplicaProvesItsRemoval(t *testing.T) {
 		r.grow(2, "ab")
 		founder := r.cache.Map().Root()[0]
 		r.takes(false, r.changeReplicas(group, clusterpb.Act_ACT_DISMISS, founder))
-		r.takes(false, r.changeReplicas(group, clusterpb.Act_ACT_STRIKE, founder))
+		r.takes(false, r.changeReplicas(group, clusterpb.Act_ACT_REMOVE, founder))
 		before, addition := r.cache.Map(), r.enlist(group, 2)
 		replica := cluster.Replica(before.Node(2), 2)
 		r.takes(true, addition)
@@ -42,7 +42,7 @@ func TestOnlyAMapThatKnewAReplicaProvesItsRemoval(t *testing.T) {
 		if m := r.cache.Map(); before.Left(group, replica) || m.Left(group, replica) || m.ListedAt(group, replica) != m.Epoch() {
 			t.Fatal("the replica counts as removed before it was, or was not listed just now")
 		}
-		r.takes(true, r.changeReplicas(group, clusterpb.Act_ACT_STRIKE, uint64(replica)))
+		r.takes(true, r.changeReplicas(group, clusterpb.Act_ACT_REMOVE, uint64(replica)))
 		r.takes(false, addition)
 		r.takes(false, r.changeReplicas(group, clusterpb.Act_ACT_ENLIST, uint64(replica)))
 		if m := r.cache.Map(); !m.Left(group, replica) || m.Replica(group, replica) != nil {
@@ -51,22 +51,22 @@ func TestOnlyAMapThatKnewAReplicaProvesItsRemoval(t *testing.T) {
 	}
 }
 
-func TestAReplicaOnlyGoesForwardAndIsListedAsAVoterFromItsConfirmationUntilItIsStruck(t *testing.T) {
+func TestAReplicaOnlyGoesForwardAndIsListedAsAVoterFromItsConfirmationUntilItIsRemoved(t *testing.T) {
 	r := newRoot(t)
 	r.expect("", create(100, "tiles", 0))
 	r.grow(2, "ab")
 	r.takes(true, r.enlist(100, 2))
 	id := uint64(cluster.Replica(r.cache.Map().Node(2), 2))
-	admit, confirm, dismiss, strike := clusterpb.Act_ACT_ADMIT, clusterpb.Act_ACT_CONFIRM, clusterpb.Act_ACT_DISMISS, clusterpb.Act_ACT_STRIKE
+	admit, confirm, dismiss, remove := clusterpb.Act_ACT_ADMIT, clusterpb.Act_ACT_CONFIRM, clusterpb.Act_ACT_DISMISS, clusterpb.Act_ACT_REMOVE
 	for _, c := range []struct {
 		refused         []clusterpb.Act
 		next            clusterpb.Act
 		listed, mayLead bool
 	}{
 		{[]clusterpb.Act{confirm, dismiss}, admit, false, true},
-		{[]clusterpb.Act{admit, strike}, confirm, true, true},
-		{[]clusterpb.Act{admit, confirm, strike}, dismiss, true, true},
-		{[]clusterpb.Act{admit, confirm, dismiss}, strike, false, false},
+		{[]clusterpb.Act{admit, remove}, confirm, true, true},
+		{[]clusterpb.Act{admit, confirm, remove}, dismiss, true, true},
+		{[]clusterpb.Act{admit, confirm, dismiss}, remove, false, false},
 	} {
 		for _, act := range c.refused {
 			r.takes(false, r.changeReplicas(100, act, id))
@@ -78,7 +78,7 @@ func TestAReplicaOnlyGoesForwardAndIsListedAsAVoterFromItsConfirmationUntilItIsS
 	}
 }
 
-func TestALostReplicaKeepsItsNodeUntilItIsStruck(t *testing.T) {
+func TestALostReplicaKeepsItsNodeUntilItIsRemoved(t *testing.T) {
 	r := newRoot(t)
 	r.grow(3, "abc")
 	r.expect("", create(100, "tiles", 0))
@@ -90,7 +90,7 @@ func TestALostReplicaKeepsItsNodeUntilItIsStruck(t *testing.T) {
 			t.Fatalf("after %v it does not count as lost", act)
 		}
 	}
-	r.takes(true, r.changeReplicas(100, clusterpb.Act_ACT_STRIKE, uint64(id)))
+	r.takes(true, r.changeReplicas(100, clusterpb.Act_ACT_REMOVE, uint64(id)))
 	r.takes(true, r.enlist(100, id.Peer().Node))
 }
 
@@ -125,9 +125,9 @@ func TestAReplicaThatLeavesIsFormerUntilItIsDroppedOrCrowdedOut(t *testing.T) {
 		for _, act := range acts {
 			r.takes(true, r.changeReplicas(100, act, id))
 		}
-		strike := r.changeReplicas(100, clusterpb.Act_ACT_STRIKE, id)
-		strike.GetChangeReplicas().Changes[0].Remember = remember
-		r.takes(true, strike)
+		remove := r.changeReplicas(100, clusterpb.Act_ACT_REMOVE, id)
+		remove.GetChangeReplicas().Changes[0].Remember = remember
+		r.takes(true, remove)
 		return id
 	}
 	expect := func(want ...uint64) {

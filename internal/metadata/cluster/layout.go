@@ -4,7 +4,7 @@ import "github.com/tidewater-imaging/varve/proto/clusterpb"
 
 // InService reports whether a node is a store that the cluster counts on. It may be down for the moment.
 func InService(node *clusterpb.Node) bool {
-	return node.GetStore() && !node.WrittenOff && !node.Draining && !node.Removed && !node.StoreDead
+	return node.GetStore() && !node.DeclaredDead && !node.Draining && !node.Removed && !node.StoreDead
 }
 
 // SameMachine reports whether two nodes fail together. A node that names no machine has one of its own.

@@ -211,7 +211,7 @@ func (m *Machine) change(batch *tables.Batch, delta *clusterpb.Delta) {
 
 // sameFate reports whether two records of a node differ in nothing that a namespace needs to know.
 func sameFate(a, b *clusterpb.Node) bool {
-	return a.Incarnation == b.Incarnation && a.Down == b.Down && a.WrittenOff == b.WrittenOff && a.Draining == b.Draining &&
+	return a.Incarnation == b.Incarnation && a.Down == b.Down && a.DeclaredDead == b.DeclaredDead && a.Draining == b.Draining &&
 		a.Crashes == b.Crashes && a.StoreDead == b.StoreDead && a.Cell == b.Cell
 }
 

@@ -109,7 +109,7 @@ func (m *Machine) join(batch *tables.Batch, join *clusterpb.Join) (*clusterpb.Di
 	if err := cmp.Or(m.state.checkMachine(node), m.state.checkLabels(node)); err != nil {
 		return nil, err
 	}
-	node.Down, node.WrittenOff, node.Removed, node.WasStore, node.SettingAside = false, false, false, false, false
+	node.Down, node.DeclaredDead, node.Removed, node.WasStore, node.SettingAside = false, false, false, false, false
 	node.StoreDead, node.MetaFull, node.Slow = false, false, 0
 	node.Draining, node.Incarnation = holder.GetDraining(), max(node.Incarnation, m.state.leastIncarnation())
 	disk := &clusterpb.Disk{Node: node.Id, Incarnation: node.Incarnation}
@@ -166,10 +166,10 @@ func (m *Machine) updateNode(batch *tables.Batch, update *clusterpb.UpdateNode) 
 	if update.Down != nil {
 		node.Down = *update.Down
 	}
-	if update.WrittenOff != nil {
-		node.WrittenOff = *update.WrittenOff
+	if update.DeclaredDead != nil {
+		node.DeclaredDead = *update.DeclaredDead
 	}
-	node.WrittenOff = node.WrittenOff && node.Down
+	node.DeclaredDead = node.DeclaredDead && node.Down
 	if update.Draining != nil {
 		node.Draining = *update.Draining
 	}

@@ -91,15 +91,15 @@ func TestTwoDrainsCannotBothBeJudgedOnTheSameMap(t *testing.T) {
 	r.expect(errs.Conflict, first)
 }
 
-func TestANewDiskKeepsTheDrainButNotTheWriteOff(t *testing.T) {
+func TestANewDiskKeepsTheDrainButIsNotDeclaredDead(t *testing.T) {
 	r := newRoot(t)
 	r.grow(3, "abc")
 	r.expect("", r.drainOrder(2, true))
 	down := r.mark(2, true)
-	down.GetUpdateNode().WrittenOff = new(true)
+	down.GetUpdateNode().DeclaredDead = new(true)
 	r.expect("", down)
 	r.expect("", r.join(describe("n2", "b", "another")))
-	if n := r.cache.Map().Node(2); n.Down || n.WrittenOff || !n.Draining {
+	if n := r.cache.Map().Node(2); n.Down || n.DeclaredDead || !n.Draining {
 		t.Fatalf("the new incarnation is %v", n)
 	}
 }

@@ -34,7 +34,7 @@ func changed(nodes []*clusterpb.Node, change func(*clusterpb.Node), ids ...uint3
 	return copied
 }
 
-func writeOff(node *clusterpb.Node) { node.Down, node.WrittenOff = true, true }
+func declareDead(node *clusterpb.Node) { node.Down, node.DeclaredDead = true, true }
 
 func machineOf(node *clusterpb.Node) string {
 	if node.Machine == "" {
@@ -76,7 +76,7 @@ func drawFates(t *rapid.T, nodes []*clusterpb.Node) []*clusterpb.Node {
 		case 5:
 			node.Down = true
 		case 6:
-			writeOff(node)
+			declareDead(node)
 		case 7:
 			node.Draining = true
 		case 8:
@@ -158,7 +158,7 @@ func TestAShardStaysOnItsOwnStoreOnlyIfNoOtherFits(t *testing.T) {
 	if spares, err := mapOfStores(nodes).Spares(pack, []uint32{0}, nil); err != nil || spares[0].Id != 4 {
 		t.Errorf("with a store to spare: %v, %v", spares, err)
 	}
-	lost := mapOfStores(changed(nodes, writeOff, 2))
+	lost := mapOfStores(changed(nodes, declareDead, 2))
 	if spares, err := lost.Spares(pack, []uint32{0, 1}, nil); err != nil || spares[0].Id != 1 || spares[1].Id != 4 {
 		t.Errorf("when a lost shard needs that store: %v, %v", spares, err)
 	}
@@ -172,7 +172,7 @@ func TestAShardStaysOnItsOwnStoreOnlyIfNoOtherFits(t *testing.T) {
 func TestANodesNewDiskIsNoSpareWhileThePackNamesItsOldOne(t *testing.T) {
 	nodes := storesInZones(1, 1, 1, 1)
 	pack := packOn(&block.Scheme{Data: 2, Parity: 2}, nodes)
-	m := mapOfStores(changed(changed(nodes, writeOff, 2), func(n *clusterpb.Node) { n.Incarnation = 2 }, 4))
+	m := mapOfStores(changed(changed(nodes, declareDead, 2), func(n *clusterpb.Node) { n.Incarnation = 2 }, 4))
 	if spares, err := m.Spares(pack, []uint32{1}, nil); !errs.Is(err, errs.Unavailable) {
 		t.Errorf("for another node's place: %v, %v", spares, err)
 	}
@@ -210,7 +210,7 @@ func busiestShare(t *testing.T, stores int, s *block.Scheme) (mean float64) {
 	for trial := range trials {
 		lost := uint32(1 + trial*stores/trials)
 		packs := placeMany(t, nodes, s, shardsEach*stores/block.Width(s))
-		taken, all := repaired(t, mapOfStores(changed(nodes, writeOff, lost)), packs, lost), 0
+		taken, all := repaired(t, mapOfStores(changed(nodes, declareDead, lost)), packs, lost), 0
 		for _, shards := range taken {
 			all += shards
 		}
@@ -247,7 +247,7 @@ func TestRepairAfterRepairSplitsACopysetOnlyOnce(t *testing.T) {
 	packs := placeMany(t, nodes, sixPlusThree(), 4000)
 	first := len(setsOfPacks(packs))
 	for _, at := range rand.Perm(48)[:20] {
-		nodes = changed(nodes, writeOff, uint32(at+1))
+		nodes = changed(nodes, declareDead, uint32(at+1))
 		repaired(t, mapOfStores(nodes), packs, uint32(at+1))
 	}
 	if sets := len(setsOfPacks(packs)); sets > 16*first {
@@ -259,7 +259,7 @@ func TestWritesStayEvenOnSixteenStoresWithThreeGone(t *testing.T) {
 	const draws = 30_000
 	for _, gone := range [][]uint32{{1, 2, 3}, {1, 5, 9}} {
 		for _, s := range []*block.Scheme{sixPlusThree(), threeCopies()} {
-			m := mapOfStores(changed(storesInZones(4, 4, 4, 4), writeOff, gone...))
+			m := mapOfStores(changed(storesInZones(4, 4, 4, 4), declareDead, gone...))
 			all, _ := shardsByStore(t, m, s, draws)
 			shares, fair := slices.Collect(maps.Values(all)), float64(draws*block.Width(s))/13
 			least, most := float64(slices.Min(shares))/fair, float64(slices.Max(shares))/fair
@@ -277,7 +277,7 @@ func TestAStoreThatLeavesChangesOnlyItsOwnCopysets(t *testing.T) {
 	before := drawSets(t, mapOfStores(nodes), sixPlusThree(), 20_000)
 	remove := func(n *clusterpb.Node) { n.Store, n.WasStore, n.Removed, n.Down = false, true, true, true }
 	var first map[storeSet]bool
-	for _, leave := range []func(*clusterpb.Node){func(n *clusterpb.Node) { n.Draining = true }, writeOff, remove} {
+	for _, leave := range []func(*clusterpb.Node){func(n *clusterpb.Node) { n.Draining = true }, declareDead, remove} {
 		after := drawSets(t, mapOfStores(changed(nodes, leave, 7)), sixPlusThree(), 20_000)
 		for set := range before {
 			if after[set] == slices.Contains(set[:], 7) {

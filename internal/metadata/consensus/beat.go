@@ -48,9 +48,9 @@ func (b *beat) length() time.Duration {
 	return b.shortest + b.shortest*time.Duration(steps)/requestsPerStep
 }
 
-// patience is how long a new request may wait. One that comes after a quiet beat waits for nothing. A gateway has gathered
+// timeout is how long a new request may wait. One that comes after a quiet beat waits for nothing. A gateway has gathered
 // its batch already, so that waits only for those of the other gateways, which beat at the same time.
-func (b *beat) patience(now time.Time, sender senders) time.Duration {
+func (b *beat) timeout(now time.Time, sender senders) time.Duration {
 	const busyLoad, restOfWrite = 16, 200 * time.Microsecond
 	wait := b.length() - now.Sub(b.last)
 	switch b.senders[0] |= sender; {
@@ -78,7 +78,7 @@ func (in *inbox) postOnBeat(work task, sender senders, alone bool) bool {
 		return true
 	}
 	now := time.Now()
-	switch wait := b.patience(now, sender); {
+	switch wait := b.timeout(now, sender); {
 	case wait <= 0 || alone && b.lastSize == 1:
 		b.due = true
 		signal(in.wake)

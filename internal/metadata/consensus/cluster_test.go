@@ -26,7 +26,7 @@ import (
 
 const (
 	testTick = 20 * time.Millisecond
-	patience = 30 * time.Second
+	timeout  = 30 * time.Second
 	totalKey = "total"
 	seedKey  = "seed"
 )
@@ -243,7 +243,7 @@ func (c *cluster) crash(n, unsyncedPercent int, when func(disktest.Op, string) b
 
 func (c *cluster) eventually(what string, holds func() bool) {
 	c.t.Helper()
-	for deadline := time.Now().Add(patience); !holds(); time.Sleep(2 * time.Millisecond) {
+	for deadline := time.Now().Add(timeout); !holds(); time.Sleep(2 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			c.t.Fatalf("never happened: %s", what)
 		}

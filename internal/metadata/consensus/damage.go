@@ -26,8 +26,8 @@ const (
 	// checkBytesPerSecond is shared by the hashing of rows and the scrubbing of files.
 	checkBytesPerSecond = 32 << 20
 	maxWaitingDamage    = 16
-	// readPatience outlasts the reset of a controller, or a path's failing over.
-	readPatience = 2 * time.Minute
+	// readTimeout outlasts the reset of a controller, or a path's failing over.
+	readTimeout = 2 * time.Minute
 )
 
 // integrity is a host's part in finding damage.
@@ -184,7 +184,7 @@ func (h *Host) scrubLoop() {
 			h.config.Log.Warn("the log and the tables could not be scrubbed", "error", err)
 		}
 		if pause = period; errors.Is(err, syscall.EIO) {
-			pause = min(period, readPatience)
+			pause = min(period, readTimeout)
 		}
 		h.integrity.scrubs.Add(1)
 	}

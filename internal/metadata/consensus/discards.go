@@ -8,8 +8,8 @@ import (
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
 )
 
-// roomPatience outlasts a disk that is full for a moment, and not an election.
-const roomPatience = 400 * time.Millisecond
+// roomTimeout outlasts a disk that is full for a moment, and not an election.
+const roomTimeout = 400 * time.Millisecond
 
 // Raft cannot take back an entry that it has given to the log. So a replica whose append the log has discarded for lack of room
 // starts again from the disk. It has vouched for nothing that it thereby forgets, and its disk has not changed, so it needs no recovery.

@@ -70,7 +70,7 @@ func (h *Host) openTables() (paired bool, err error) {
 		return false, gone
 	}
 	h.db, err = tables.Open(tables.Options{
-		FS: c.FS, Dir: dir, Log: c.Log, Failed: h.fail, Damaged: h.integrity.report, ReadPatience: readPatience,
+		FS: c.FS, Dir: dir, Log: c.Log, Failed: h.fail, Damaged: h.integrity.report, ReadTimeout: readTimeout,
 		Parts: c.Parts, Unordered: c.Unordered, MemoryBytes: c.MemoryBytes,
 	})
 	if err != nil {
@@ -98,7 +98,7 @@ func (h *Host) openLog(paired bool) (err error) {
 	c := h.config
 	config := raftlog.Config{
 		FS: c.FS, Dir: c.FS.PathJoin(c.Dir, logFolder), SegmentBytes: min(c.MaxLogBytes/segmentsPerLog, 64<<20), Log: c.Log, Failed: h.fail,
-		Served: func() { signal(h.inbox.wake) }, RoomPatience: roomPatience,
+		Served: func() { signal(h.inbox.wake) }, RoomTimeout: roomTimeout,
 	}
 	if paired {
 		if empty, err := isEmpty(c.FS, config.Dir); err != nil {

@@ -140,7 +140,7 @@ func TestTwoVotersWhoseQueuesFindNoRoomElectALeaderWithoutTheThirdAndLoseNothing
 			term := s.status(leader, 1).Term
 			s.eventually("a new leader is elected", func() bool { return s.status(1, 1).Term > term && s.status(1, 1).Leader != 0 })
 			reads := false
-			for deadline := time.Now().Add(patience); !reads && time.Now().Before(deadline); time.Sleep(2 * time.Millisecond) {
+			for deadline := time.Now().Add(timeout); !reads && time.Now().Before(deadline); time.Sleep(2 * time.Millisecond) {
 				reads = s.fresh(1, 1) == nil || s.fresh(2, 1) == nil
 			}
 			if !reads && len(s.status(1, 1).CaughtUp)+len(s.status(2, 1).CaughtUp) != 1 {

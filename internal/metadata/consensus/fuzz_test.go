@@ -62,7 +62,7 @@ func (l *loneHost) close() {
 // checkBystander commits to the other group, which shares the loop, the log and the tables.
 func (l *loneHost) checkBystander() {
 	l.t.Helper()
-	for deadline := time.Now().Add(patience); ; time.Sleep(100 * time.Microsecond) {
+	for deadline := time.Now().Add(timeout); ; time.Sleep(100 * time.Microsecond) {
 		done := make(chan error, 1)
 		l.Propose(bystanderGroup, []byte("bystander"), func(_ any, err error) { done <- err })
 		if err := <-done; err == nil {

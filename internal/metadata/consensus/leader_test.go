@@ -160,7 +160,7 @@ func TestOverwrittenProposalIsNotReportedAsApplied(t *testing.T) {
 			c.commit(1, 20, 0, old)
 			h.inbox.post(func() {
 				for _, p := range held {
-					p.deadline = time.Now().Add(patience)
+					p.deadline = time.Now().Add(timeout)
 				}
 				r.proposed = held
 			})

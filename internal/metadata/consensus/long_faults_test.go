@@ -11,7 +11,7 @@ import (
 )
 
 // Node 3's files are whole throughout, so one disk has gone back and none is lost.
-func TestAGroupWithAReadErrorThatOutlastsThePatienceBesideAnUnseenRollbackWaits(t *testing.T) {
+func TestAGroupWithAReadErrorThatOutlastsTheTimeoutBesideAnUnseenRollbackWaits(t *testing.T) {
 	s, _ := newNotarisedStage(t, 3, Config{Heal: true})
 	s.stop(1)
 	image := s.image(2)

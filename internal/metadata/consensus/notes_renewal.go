@@ -18,8 +18,8 @@ import (
 
 const (
 	renewalsAtOnce = 1024
-	// fellowPatience leaves a renewal the time to do without a notary that is silent.
-	fellowPatience = time.Second
+	// fellowTimeout leaves a renewal the time to do without a notary that is silent.
+	fellowTimeout = time.Second
 )
 
 // RenewNotes tells those notaries that have lost their notes how far the groups that are led here have come. An idle or a sound
@@ -67,7 +67,7 @@ func (h *Host) renewNotesOf(ctx context.Context, peer transport.Peer, groups []u
 
 // removalsKnownToSets returns the last of each group (notary.RecordRemoval). A notary that is renewed would else say that there was none.
 func (h *Host) removalsKnownToSets(ctx context.Context, groups []uint64) map[uint64]uint64 {
-	ctx, cancel := context.WithTimeout(ctx, fellowPatience)
+	ctx, cancel := context.WithTimeout(ctx, fellowTimeout)
 	defer cancel()
 	var peers []transport.Peer
 	for _, group := range groups {

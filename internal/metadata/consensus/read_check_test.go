@@ -40,7 +40,7 @@ func TestAFreshReadWaitsForNoNotarysDisk(t *testing.T) {
 	})
 }
 
-func TestALookIsRefusedIfItRestsOnAStartThatIsOvertaken(t *testing.T) {
+func TestAReadCheckIsRefusedIfItRestsOnAStartThatIsOvertaken(t *testing.T) {
 	onStrictStage(t, 3, 8, 1, func(s strictStage) {
 		s.cutOff(3)
 		defer s.stallANote()()

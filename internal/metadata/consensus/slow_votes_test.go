@@ -22,7 +22,7 @@ func TestSyncsOfTwentyElectionTimeOutsStillElectALeader(t *testing.T) {
 	c.stop(old)
 	term := max(c.status(a, 1).Term, c.status(b, 1).Term)
 	// Either may have taken over before its disk was slow. Terms are counted and not time, which a crowded machine stretches.
-	for deadline := time.Now().Add(5 * patience); ; time.Sleep(tick) {
+	for deadline := time.Now().Add(5 * timeout); ; time.Sleep(tick) {
 		s := c.status(a, 1)
 		if s.Leader == id(a) || s.Leader == id(b) {
 			return

@@ -22,7 +22,7 @@ const (
 	foundingsAtOnce  = 32
 )
 
-// followDirectory makes and drops this node's replicas, the root's too, as the map lists and strikes them.
+// followDirectory makes and drops this node's replicas, the root's too, as the map lists and removes them.
 func (s *Server) followDirectory(ctx context.Context) {
 	for followed := uint64(0); ; {
 		changed := s.maps.Changed()

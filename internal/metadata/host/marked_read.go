@@ -116,7 +116,7 @@ func encodeAndSum(answer *pb.Answer) (encoded []byte, sum uint64) {
 	encoded = route.EncodeBorrowing(answer)
 	switch held := answer.Held; {
 	case held != nil:
-		sum = route.SumOf(&pb.Held{Packs: held.Packs, Next: held.Next, Fallbacks: held.Fallbacks})
+		sum = route.SumOf(&pb.Held{Packs: held.Packs, Next: held.Next, PreviousCopies: held.PreviousCopies})
 	case answer.Counted != nil:
 		// Nobody acts on these, so a dispute over them must hold up no removal.
 		counted := answer.Counted

@@ -21,8 +21,8 @@ const (
 	remindInterval  = time.Minute
 	// A file that could not be read at the start is given up only after it has failed so many more times, and for so long.
 	// That outlasts the reset of a controller, or a path's failing over: a log that is given up counts as a lost disk.
-	leastRereads, defaultReadPatience = 3, 2 * time.Minute
-	rereadInterval                    = 2 * time.Second
+	leastRereads, defaultReadTimeout = 3, 2 * time.Minute
+	rereadInterval                   = 2 * time.Second
 	// wholeVoters is enough for a group to lose one more, also where it would like more.
 	wholeVoters = 3
 )
@@ -50,12 +50,12 @@ type rebuilder struct {
 
 // Rebuild gives up a damaged log and tables, and then returns ErrSetAside. In the server that is opened next, it
 // has the old replicas count as dropped, so that they are replaced, and deletes the files once their groups are whole.
-// It returns ErrReadable if a read error has passed, for which it waits readPatience (0 means 2 min) before it gives up
+// It returns ErrReadable if a read error has passed, for which it waits readTimeout (0 means 2 min) before it gives up
 // anything. Otherwise it returns nil when ctx ends.
-func (s *Server) Rebuild(ctx context.Context, root *route.Client, readPatience time.Duration) error {
+func (s *Server) Rebuild(ctx context.Context, root *route.Client, readTimeout time.Duration) error {
 	keeps, err := s.host.HasAside()
 	b := &rebuilder{Server: s, root: root, keeps: keeps || err != nil, rereadAt: time.Now()}
-	b.giveUpAt = b.rereadAt.Add(cmp.Or(readPatience, defaultReadPatience))
+	b.giveUpAt = b.rereadAt.Add(cmp.Or(readTimeout, defaultReadTimeout))
 	for {
 		switch err := b.step(ctx); {
 		case errors.Is(err, ErrSetAside), errors.Is(err, ErrReadable):

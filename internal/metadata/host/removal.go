@@ -9,8 +9,8 @@ import (
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 )
 
-// removalPatience leaves a removal to the gateway that began it, which takes milliseconds if it lives.
-const removalPatience = 2 * time.Second
+// removalTimeout leaves a removal to the gateway that began it, which takes milliseconds if it lives.
+const removalTimeout = 2 * time.Second
 
 // finishRemoval has the root cite a namespace's seal (rule 5), in case the gateway that sealed it cannot. A seal that has been
 // applied is committed and is never lifted, so any replica may tell of it, and all that do say the same.
@@ -19,7 +19,7 @@ func (s *Server) finishRemoval(ctx context.Context, r *replica) {
 	deletion := &clusterpb.DeleteNamespace{Id: r.group, Tombstone: &clusterpb.Tombstone{SealIndex: now.SealIndex, NameRetired: now.HadSnapshot}}
 	deletion.LastVersion = now.Head
 	for {
-		if background.Sleep(ctx, removalPatience); ctx.Err() != nil || s.replica(r.group) != r || s.maps.Map().NamespaceByID(r.group).GetTombstone() != nil {
+		if background.Sleep(ctx, removalTimeout); ctx.Err() != nil || s.replica(r.group) != r || s.maps.Map().NamespaceByID(r.group).GetTombstone() != nil {
 			return
 		}
 		if !root.SealIsSeconded(ctx, s.maps.Map().NamespaceByID(r.group)) {

@@ -52,7 +52,7 @@ func editHeader(batch *tables.Batch, edit func(*pb.Header)) {
 	batch.Put([]byte("a"), header)
 }
 
-// seedAPack adds a block and its pack, a fallback, stores that have crashed, and a setting.
+// seedAPack adds a block and its pack, a previous copy, stores that have crashed, and a setting.
 func seedAPack(batch *tables.Batch) {
 	b := block.Describe([]byte("cited"))
 	pack := &blockpb.Pack{Id: &blockpb.PackId{Lease: 1, Writer: 1, Number: 1}, Scheme: &block.Scheme{Data: 1, Parity: 2}, Size: b.Size}
@@ -62,7 +62,7 @@ func seedAPack(batch *tables.Batch) {
 	}
 	batch.Put(rowKey('p', 1, 1, 1), &pb.Pack{Pack: pack, LiveBytes: b.Size})
 	batch.Put(append([]byte("b"), b.Sha256...), &pb.Block{Pack: pack.Id, Size: b.Size})
-	batch.Put(rowKey('F', 1, 1, 1, 1), &pb.Fallback{Pack: pack})
+	batch.Put(rowKey('F', 1, 1, 1, 1), &pb.PreviousCopy{Pack: pack})
 	editHeader(batch, func(h *pb.Header) { h.Settings.KeepVersions = new(uint64(7)) })
 }
 
@@ -71,7 +71,7 @@ func whatUpkeepAsks() []*pb.Query {
 		{Op: &pb.Query_ListReferences{ListReferences: &pb.ListReferences{Of: pb.ListReferences_OF_ALL}}},
 		{Op: &pb.Query_Find{Find: &pb.Find{Blocks: []*blockpb.Block{block.Describe([]byte("cited"))}}}},
 		{Op: &pb.Query_TakeInventory{TakeInventory: &pb.TakeInventory{}}},
-		{Op: &pb.Query_Survey{Survey: &pb.Survey{Fallbacks: []byte{}, MostBytes: 1 << 20}}},
+		{Op: &pb.Query_Survey{Survey: &pb.Survey{PreviousCopies: []byte{}, MostBytes: 1 << 20}}},
 		{Op: &pb.Query_Survey{Survey: &pb.Survey{Weak: &pb.PackOffset{}, MostBytes: 1 << 20}}},
 		{Op: &pb.Query_Describe{Describe: &pb.Describe{OnlySettings: true}}},
 	}

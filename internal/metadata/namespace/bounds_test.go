@@ -82,13 +82,13 @@ func (b *rig) commitBounded(ref string) *pb.Result {
 	}
 }
 
-// publishBounded does what a gateway would: it spills a commit that is too large.
+// publishBounded does what a gateway would: it stages a commit that is too large in an implicit transaction.
 func (b *rig) publishBounded(changes ...*pb.Change) *pb.Result {
 	b.t.Helper()
 	if result := b.writeBounded("", changes...); !result.TooLarge {
 		return result
 	}
-	ref := b.beginAs(pb.Transaction_KIND_SPILL)
+	ref := b.beginAs(pb.Transaction_KIND_IMPLICIT)
 	b.wantVersion(b.writeBounded(ref, changes...), 0)
 	return b.commitBounded(ref)
 }
@@ -118,7 +118,7 @@ func TestWritingOverALargeCommitThatIsNotFoldedWritesLittleInEachEntry(t *testin
 	} {
 		t.Run(name, func(t *testing.T) {
 			b := newRigWithLongFiles(t)
-			large := b.beginAs(pb.Transaction_KIND_SPILL)
+			large := b.beginAs(pb.Transaction_KIND_IMPLICIT)
 			b.wantVersion(b.writeBounded(large, forEachLong(putEmpty)...), 0)
 			b.wantVersion(b.commitBounded(large), longFiles+2)
 			b.wantVersion(write(b, forEachLong(putEmpty)), longFiles+3)
@@ -128,11 +128,11 @@ func TestWritingOverALargeCommitThatIsNotFoldedWritesLittleInEachEntry(t *testin
 }
 
 // A write wins over a deletion of its path, and its intent is then written again.
-func TestASpillThatDeletesWhatItAlsoWritesWritesLittleInEachEntry(t *testing.T) {
+func TestAnImplicitTransactionThatDeletesWhatItAlsoWritesWritesLittleInEachEntry(t *testing.T) {
 	t.Parallel()
 	b := newRig(t)
 	b.wantVersion(b.commit(append(forEachLong(putEmpty), putLong("source", longBlocks))...), 1)
-	ref := b.beginAs(pb.Transaction_KIND_SPILL)
+	ref := b.beginAs(pb.Transaction_KIND_IMPLICIT)
 	for _, change := range forEachLong(func(path string) *pb.Change { return cp("source", path, false) }) {
 		b.wantVersion(b.writeBounded(ref, change), 0)
 	}

@@ -24,101 +24,101 @@ const branchRestMs = 24 * 3600_000
 // maxBranchesOfKey bounds a key's row, for a job that names its branch anew in each run.
 const maxBranchesOfKey = 16
 
-func formerFateKey(name string, id uint64) []byte {
-	return schema.TextKey(schema.Fates, fmt.Sprintf("%s#%d", name, id))
+func formerOutcomeKey(name string, id uint64) []byte {
+	return schema.TextKey(schema.TransactionOutcomes, fmt.Sprintf("%s#%d", name, id))
 }
 
-// previousFateKey is that of the branch before the name's last.
-func previousFateKey(name string) []byte { return formerFateKey(name, 0) }
+// previousOutcomeKey is that of the branch before the name's last.
+func previousOutcomeKey(name string) []byte { return formerOutcomeKey(name, 0) }
 
-// noteEnd completes the fate of a branch.
-func (s step) noteEnd(fate *pb.Fate, id uint64) {
-	fate.BranchId = id
+// noteEnd completes the outcome of a branch.
+func (s step) noteEnd(outcome *pb.TransactionOutcome, id uint64) {
+	outcome.BranchId = id
 	if s.Header.Level >= level.One {
-		fate.RestsUntilMs = s.Header.LoggedMs + branchRestMs
+		outcome.RestsUntilMs = s.Header.LoggedMs + branchRestMs
 	}
 }
 
-// keepFormerFate comes before a name is given again.
-func (s step) keepFormerFate(name string) {
-	fate := &pb.Fate{}
-	if s.LoggedBefore(apply.Format4) || !s.Rows.Get(schema.TextKey(schema.Fates, name), fate) {
+// keepFormerOutcome comes before a name is given again.
+func (s step) keepFormerOutcome(name string) {
+	outcome := &pb.TransactionOutcome{}
+	if s.LoggedBefore(apply.Format4) || !s.Rows.Get(schema.TextKey(schema.TransactionOutcomes, name), outcome) {
 		return
 	}
-	if fate.BranchId != 0 {
-		s.Batch.Put(formerFateKey(name, fate.BranchId), fate)
+	if outcome.BranchId != 0 {
+		s.Batch.Put(formerOutcomeKey(name, outcome.BranchId), outcome)
 	}
 	if s.Header.Level >= level.One {
 		// One that ended at level 0 may have done so just now.
-		fate.RestsUntilMs = cmp.Or(fate.RestsUntilMs, s.Header.LoggedMs+branchRestMs)
-		s.Batch.Put(previousFateKey(name), fate)
+		outcome.RestsUntilMs = cmp.Or(outcome.RestsUntilMs, s.Header.LoggedMs+branchRestMs)
+		s.Batch.Put(previousOutcomeKey(name), outcome)
 	}
 }
 
 // checkMeant refuses a merge or a deletion that gives only a name, while it may be a repeat of one that ended an earlier branch.
-// The fate is that of the name's last branch.
-func (s step) checkMeant(name string, id uint64, fate *pb.Fate, merges bool) error {
+// The outcome is that of the name's last branch.
+func (s step) checkMeant(name string, id uint64, outcome *pb.TransactionOutcome, merges bool) error {
 	if id != 0 || s.Header.Level < level.One || !names.IsName(name) {
 		return nil
 	}
 	if earlier := s.resting(name); earlier != nil {
 		return errs.New(errs.Invalid, "the name %q has been given again within a day, so say which branch is meant, with --branch-id or branch_id: "+
-			"%s, or the earlier %s; nothing was applied", name, describeFate(fate), describeFate(earlier))
+			"%s, or the earlier %s; nothing was applied", name, describeTransactionOutcome(outcome), describeTransactionOutcome(earlier))
 	}
-	if s.Header.Level >= level.Two && s.Header.EraOffset != 0 && (fate.Lease != 0 || hasEnded(fate)) && s.resting(names.AnyBranch) != nil &&
-		(!merges || !schema.Marked(s.Rows, broughtKey(cmp.Or(fate.Lease, fate.BranchId)))) {
+	if s.Header.Level >= level.Two && s.Header.EraOffset != 0 && (outcome.Lease != 0 || hasEnded(outcome)) && s.resting(names.AnyBranch) != nil &&
+		(!merges || !schema.Marked(s.Rows, broughtKey(cmp.Or(outcome.Lease, outcome.BranchId)))) {
 		return errs.New(errs.Invalid, "the namespace was mirrored within a day from a source that does not tell which branches have ended, so say which %q is meant, "+
-			"with --branch-id or branch_id: %s; nothing was applied", name, describeFate(fate))
+			"with --branch-id or branch_id: %s; nothing was applied", name, describeTransactionOutcome(outcome))
 	}
 	return nil
 }
 
 // broughtKey marks a branch that came from a source which tells of no ended ones. It is merged by its name, as it would be there.
 // A deletion cannot be undone, and needs its ID.
-func broughtKey(id uint64) []byte { return formerFateKey(names.AnyBranch, id) }
+func broughtKey(id uint64) []byte { return formerOutcomeKey(names.AnyBranch, id) }
 
 // untoldKey marks a mirror whose own source is such a one.
-func untoldKey() []byte { return schema.TextKey(schema.Fates, names.AnyBranch) }
+func untoldKey() []byte { return schema.TextKey(schema.TransactionOutcomes, names.AnyBranch) }
 
-// resting returns the fate of the branch before a name's last, unless its day is over.
-func (s step) resting(name string) *pb.Fate {
-	if earlier := (&pb.Fate{}); s.Rows.Get(previousFateKey(name), earlier) && earlier.RestsUntilMs > s.Header.LoggedMs {
+// resting returns the outcome of the branch before a name's last, unless its day is over.
+func (s step) resting(name string) *pb.TransactionOutcome {
+	if earlier := (&pb.TransactionOutcome{}); s.Rows.Get(previousOutcomeKey(name), earlier) && earlier.RestsUntilMs > s.Header.LoggedMs {
 		return earlier
 	}
 	return nil
 }
 
 // keyMerged reports whether a merge's key has the version of that branch, so that the answer is the same whichever it means.
-func (s step) keyMerged(options *varvepb.CommitOptions, fate *pb.Fate) bool {
+func (s step) keyMerged(options *varvepb.CommitOptions, outcome *pb.TransactionOutcome) bool {
 	used := &pb.Key{}
-	return fate.Version != 0 && requests.FindKey(s.Rows, s.Header, options.GetIdempotencyKey(), used) != nil && used.Version == fate.Version
+	return outcome.Version != 0 && requests.FindKey(s.Rows, s.Header, options.GetIdempotencyKey(), used) != nil && used.Version == outcome.Version
 }
 
-func describeFate(fate *pb.Fate) string {
+func describeTransactionOutcome(outcome *pb.TransactionOutcome) string {
 	switch {
-	case fate.Lease != 0:
-		return fmt.Sprintf("ID %d, which is open", fate.Lease)
-	case fate.BranchId == 0:
+	case outcome.Lease != 0:
+		return fmt.Sprintf("ID %d, which is open", outcome.Lease)
+	case outcome.BranchId == 0:
 		return "one, which had no ID"
-	case fate.Version != 0:
-		return fmt.Sprintf("ID %d, merged as version %d", fate.BranchId, fate.Version)
+	case outcome.Version != 0:
+		return fmt.Sprintf("ID %d, merged as version %d", outcome.BranchId, outcome.Version)
 	}
-	return fmt.Sprintf("ID %d, deleted", fate.BranchId)
+	return fmt.Sprintf("ID %d, deleted", outcome.BranchId)
 }
 
-// fateMeant is readFate for a request that may give a branch's ID.
-func (s step) fateMeant(ref string, id uint64) (*pb.Fate, error) {
-	fate, err := readFate(s.Rows, s.Header, ref)
-	if id == 0 || names.IsName(ref) && id == cmp.Or(fate.Lease, fate.BranchId) {
-		return fate, err
+// outcomeMeant is readTransactionOutcome for a request that may give a branch's ID.
+func (s step) outcomeMeant(ref string, id uint64) (*pb.TransactionOutcome, error) {
+	outcome, err := readTransactionOutcome(s.Rows, s.Header, ref)
+	if id == 0 || names.IsName(ref) && id == cmp.Or(outcome.Lease, outcome.BranchId) {
+		return outcome, err
 	}
-	fate = (&pb.Fate{})
-	if !s.Rows.Get(formerFateKey(ref, id), fate) {
-		return fate, errs.New(errs.NotFound, "no branch %.80q has had the ID %d", ref, id)
-	} else if fate.BranchId != id { // A mirror's source gave that ID.
-		return s.fateMeant(ref, fate.BranchId)
+	outcome = (&pb.TransactionOutcome{})
+	if !s.Rows.Get(formerOutcomeKey(ref, id), outcome) {
+		return outcome, errs.New(errs.NotFound, "no branch %.80q has had the ID %d", ref, id)
+	} else if outcome.BranchId != id { // A mirror's source gave that ID.
+		return s.outcomeMeant(ref, outcome.BranchId)
 	}
-	return fate, explainBranch(s.Rows, ref, fate, true)
+	return outcome, explainBranch(s.Rows, ref, outcome, true)
 }
 
 // errIDTaken has a branch begin in a later entry, since a mirror's source has given this one's number to another of its name. It is not recorded.
@@ -135,7 +135,7 @@ func (s step) checkBranchMeant(name string, id uint64) error {
 	} else if s.Header.Level < level.Two {
 		return errLevelLags()
 	}
-	_, err := s.fateMeant(name, id)
+	_, err := s.outcomeMeant(name, id)
 	return err
 }
 
@@ -157,7 +157,7 @@ func (s step) useTarget(upload *pb.Lease) error {
 }
 
 // replayMerge answers a merge by its key, before the branch that the name now has can matter. It is nil if that branch is to decide.
-func (s step) replayMerge(commit *pb.CommitTransaction, fate *pb.Fate) *pb.Result {
+func (s step) replayMerge(commit *pb.CommitTransaction, outcome *pb.TransactionOutcome) *pb.Result {
 	name, options, used := commit.GetTransaction(), commit.GetOptions(), &pb.Key{}
 	key := options.GetIdempotencyKey()
 	if s.LoggedBefore(apply.Format4) || !names.IsName(name) || key == "" {
@@ -165,16 +165,16 @@ func (s step) replayMerge(commit *pb.CommitTransaction, fate *pb.Fate) *pb.Resul
 	}
 	found := requests.FindKey(s.Rows, s.Header, key, used) != nil
 	switch {
-	case fate.Version != 0 && (!found || used.Version == fate.Version):
+	case outcome.Version != 0 && (!found || used.Version == outcome.Version):
 		if !found {
-			s.requests.KeepKey(key, requests.Contents{}.Compared(options).Key(fate.Version))
+			s.requests.KeepKey(key, requests.Contents{}.Compared(options).Key(outcome.Version))
 		}
 		s.noteMerge(name, options)
-		return requests.Replayed(fate.Version)
+		return requests.Replayed(outcome.Version)
 	case !found:
 		return nil
-	case commit.BranchId == 0 && slices.Contains(used.Branches, name) && !s.isRerun(fate, used):
-		if fate.Lease != 0 {
+	case commit.BranchId == 0 && slices.Contains(used.Branches, name) && !s.isRerun(outcome, used):
+		if outcome.Lease != 0 {
 			// It is a repeat, or it means the open branch. Success would be false of the second, and a merge of the first.
 			return apply.Failed(errs.New(errs.Invalid, "the idempotency key %q was answered with version %d, for an earlier branch %q; "+
 				"the branch that is now open under that name has not been merged", key, used.Version, name))
@@ -185,9 +185,9 @@ func (s step) replayMerge(commit *pb.CommitTransaction, fate *pb.Fate) *pb.Resul
 			return s.requests.Replay(key, requests.Contents{}.Compared(options))
 		}
 		return requests.Replayed(used.Version)
-	case fate.Lease != 0:
+	case outcome.Lease != 0:
 		return nil
-	case fate.Version != 0 || fate.Error != nil:
+	case outcome.Version != 0 || outcome.Error != nil:
 		return apply.Failed(errOtherBranch(key, used.Version, name))
 	}
 	return nil
@@ -198,8 +198,8 @@ func errOtherBranch(key string, version uint64, name string) error {
 }
 
 // isRerun reports whether a branch is open and holds just what the key has published, as when a whole job runs again. Its merge ends it.
-func (s step) isRerun(fate *pb.Fate, used *pb.Key) bool {
-	t := s.leases.Open[fate.Lease].GetTransaction()
+func (s step) isRerun(outcome *pb.TransactionOutcome, used *pb.Key) bool {
+	t := s.leases.Open[outcome.Lease].GetTransaction()
 	return t != nil && t.Commit == nil && len(t.Jobs) == 0 && s.requests.ContentsOf(t).Match(used)
 }
 

@@ -64,19 +64,19 @@ func (b *rig) wantKeysVersion(key string, id uint64) {
 // eachLaterBranch runs a test for each thing that can become of the next branch of the name. That must be left
 // alone, beside so many files that the test itself has merged.
 func eachLaterBranch(t *testing.T, files uint64, test func(b *rig, later func())) {
-	for fate, end := range map[string]func(b *rig, id uint64){
+	for outcome, end := range map[string]func(b *rig, id uint64){
 		"open":    func(*rig, uint64) {},
 		"merged":  func(b *rig, id uint64) { b.wantCode(b.mergeAs("", id).Error, "") },
 		"deleted": func(b *rig, id uint64) { b.wantCode(b.deleteBranch(id).Error, "") },
 	} {
-		t.Run(fate, func(t *testing.T) {
+		t.Run(outcome, func(t *testing.T) {
 			b := newRig(t)
 			test(b, func() { end(b, b.branchWith("theirs")); b.restart() })
 			want := files
-			if fate == "merged" {
+			if outcome == "merged" {
 				want++
 			}
-			if got, open := b.describe().Files, b.locate("work", "theirs").Error == nil; got != want || open != (fate == "open") {
+			if got, open := b.describe().Files, b.locate("work", "theirs").Error == nil; got != want || open != (outcome == "open") {
 				t.Fatalf("there are %d files, and the later branch is open: %t", got, open)
 			}
 		})

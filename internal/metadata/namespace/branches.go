@@ -32,7 +32,7 @@ func (s step) beginBranch(begin *pb.Begin) *pb.Result {
 		return apply.Failed(errs.New(errs.Conflict, "the name %q was given to a snapshot, and so can never be a branch's", name))
 	case s.leaseOf(name) != 0:
 		return apply.Failed(errs.New(errs.Conflict, "there is already a branch %q", name))
-	case s.Header.Level >= level.Two && schema.Marked(s.Rows, formerFateKey(name, s.Index)):
+	case s.Header.Level >= level.Two && schema.Marked(s.Rows, formerOutcomeKey(name, s.Index)):
 		return apply.Failed(errIDTaken())
 	case s.leases.Branches >= maxBranches:
 		return apply.Failed(s.leasing().NeverFits("", "the namespace has %d branches; merge or delete some", maxBranches))
@@ -43,7 +43,7 @@ func (s step) beginBranch(begin *pb.Begin) *pb.Result {
 		return apply.Failed(err)
 	}
 	s.tree.Pin(base, true)
-	s.keepFormerFate(name)
+	s.keepFormerOutcome(name)
 	t := &pb.Transaction{Ref: name, Branch: true, Base: base, Pinned: []uint64{base}, BeganUnixMs: s.UnixMs, Author: begin.Author}
 	result := s.open(&pb.Lease{LifeMs: schema.Never, Transaction: t}, base)
 	if !s.LoggedBefore(apply.Format4) {
@@ -70,15 +70,15 @@ func (s step) countVoid(t *pb.Transaction, path string, old, intent *pb.Intent) 
 }
 
 // explainBranch is nil if a name is that of an open branch.
-func explainBranch(rows *tables.Reader, name string, fate *pb.Fate, found bool) error {
+func explainBranch(rows *tables.Reader, name string, outcome *pb.TransactionOutcome, found bool) error {
 	switch {
 	case !found && rows.Get(schema.TextKey(schema.Snapshots, name), &pb.Snapshot{}):
 		return errs.New(errs.Invalid, "%q is a snapshot's name, and snapshots never change", name)
 	case !found:
 		return errs.New(errs.NotFound, "there is no branch %q", name)
-	case fate.Version != 0:
-		return errs.New(errs.NotFound, "the branch %q was merged, as version %d, which ended it", name, fate.Version)
-	case fate.Error != nil:
+	case outcome.Version != 0:
+		return errs.New(errs.NotFound, "the branch %q was merged, as version %d, which ended it", name, outcome.Version)
+	case outcome.Error != nil:
 		return errs.New(errs.NotFound, "the branch %q has been deleted", name)
 	}
 	return nil

@@ -34,12 +34,12 @@ func TestACallIsRememberedForASpanAndThenLeavesNoRow(t *testing.T) {
 	}
 }
 
-func TestACallIsAppliedOnceThoughItSpills(t *testing.T) {
+func TestACallIsAppliedOnceThoughItTakesAnImplicitTransaction(t *testing.T) {
 	b := newRig(t)
 	for range 2 {
-		spill := b.beginWith(&pb.Begin{LifeMs: 60_000, Kind: pb.Transaction_KIND_SPILL})
-		b.wantVersion(b.call("mine", spill, put("a", "one")), 0)
-		b.wantVersion(b.apply(&pb.Command{Request: b.newID(), Op: &pb.Command_CommitTransaction{CommitTransaction: &pb.CommitTransaction{Transaction: spill}}}), 1)
+		implicit := b.beginWith(&pb.Begin{LifeMs: 60_000, Kind: pb.Transaction_KIND_IMPLICIT})
+		b.wantVersion(b.call("mine", implicit, put("a", "one")), 0)
+		b.wantVersion(b.apply(&pb.Command{Request: b.newID(), Op: &pb.Command_CommitTransaction{CommitTransaction: &pb.CommitTransaction{Transaction: implicit}}}), 1)
 	}
 	b.wantVersion(b.call("mine", "", put("a", "one")), 1)
 }
@@ -53,9 +53,9 @@ func TestACallThatKeepsItsReplyIsAppliedOnceWhateverItsChanges(t *testing.T) {
 		return b.apply(command)
 	}
 	for _, content := range []string{"one", "two"} {
-		spill := b.beginWith(&pb.Begin{LifeMs: 60_000, Kind: pb.Transaction_KIND_SPILL})
-		b.wantVersion(attempt(spill, content), 0)
-		b.wantVersion(b.apply(&pb.Command{Request: b.newID(), Op: &pb.Command_CommitTransaction{CommitTransaction: &pb.CommitTransaction{Transaction: spill}}}), 1)
+		implicit := b.beginWith(&pb.Begin{LifeMs: 60_000, Kind: pb.Transaction_KIND_IMPLICIT})
+		b.wantVersion(attempt(implicit, content), 0)
+		b.wantVersion(b.apply(&pb.Command{Request: b.newID(), Op: &pb.Command_CommitTransaction{CommitTransaction: &pb.CommitTransaction{Transaction: implicit}}}), 1)
 	}
 	b.restart()
 	b.wantVersion(attempt("", "three"), 1)
@@ -64,7 +64,7 @@ func TestACallThatKeepsItsReplyIsAppliedOnceWhateverItsChanges(t *testing.T) {
 	}
 }
 
-func TestAFenceStopsAnAttemptThatHasSpilledAlreadyAndOutlastsItsSpan(t *testing.T) {
+func TestAFenceStopsAnAttemptThatHasStagedAlreadyAndOutlastsItsSpan(t *testing.T) {
 	b := newRig(t)
 	turn := func(number uint32) *pb.Turn { return &pb.Turn{Name: []byte("mine"), Number: number} }
 	fence := func(number uint32) bool {
@@ -76,12 +76,12 @@ func TestAFenceStopsAnAttemptThatHasSpilledAlreadyAndOutlastsItsSpan(t *testing.
 		commit.Call, commit.Transaction, commit.Attempt = []byte("mine"), into, &pb.Attempt{Turn: turn(number)}
 		return b.apply(command)
 	}
-	spill := b.beginWith(&pb.Begin{LifeMs: 60_000, Kind: pb.Transaction_KIND_SPILL})
-	b.wantVersion(attempt(1, spill), 0)
+	implicit := b.beginWith(&pb.Begin{LifeMs: 60_000, Kind: pb.Transaction_KIND_IMPLICIT})
+	b.wantVersion(attempt(1, implicit), 0)
 	if fence(2) || fence(1) {
-		t.Error("an attempt that has only spilled counts as applied")
+		t.Error("an attempt that has only staged counts as applied")
 	}
-	b.wantCode(b.apply(&pb.Command{Request: b.newID(), Op: &pb.Command_CommitTransaction{CommitTransaction: &pb.CommitTransaction{Transaction: spill}}}).Error, errs.Unavailable)
+	b.wantCode(b.apply(&pb.Command{Request: b.newID(), Op: &pb.Command_CommitTransaction{CommitTransaction: &pb.CommitTransaction{Transaction: implicit}}}).Error, errs.Unavailable)
 	b.nowMs += requests.CallSpanMs
 	b.restart()
 	b.wantCode(attempt(2, "").Error, errs.Unavailable)

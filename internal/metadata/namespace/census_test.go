@@ -36,7 +36,7 @@ func TestAPackWaitsOnlyForNodesThatAreExpectedBack(t *testing.T) {
 		b.tell(node, 1, true)
 	}
 	b.wantNeeds("1 wait")
-	b.news(6, writeOff)
+	b.news(6, declareDead)
 	b.tell(7, 2, true)
 	if b.wantNeeds("0 wait, [5 6 7 8] at 0"); !b.inspect().Needs[0].Lost {
 		t.Fatal("the need does not say that the pack is lost")
@@ -49,7 +49,7 @@ func TestAMissingShardDoesNotKeepAnotherOnADrainingNode(t *testing.T) {
 	b.news(1, func(s *pb.Store) { s.Draining = true })
 	b.tell(5, 1, true)
 	b.wantNeeds(fmt.Sprintf("0 wait, [0] at %d", blocks.RankDrain))
-	b.news(5, writeOff)
+	b.news(5, declareDead)
 	b.wantNeeds("0 wait, [4 0] at 2")
 }
 
@@ -67,11 +67,11 @@ func TestACensusSaysWhatANodeHolds(t *testing.T) {
 func TestPacksThatWereWrittenWhileAZoneWasAwayCountAsCrowdedOnItsReturn(t *testing.T) {
 	b := newRig(t)
 	for _, node := range []uint32{3, 7, 11, 4, 8, 12} {
-		b.news(node, writeOff)
+		b.news(node, declareDead)
 	}
 	b.wantVersion(b.apply(b.request([]uint32{1, 5, 2}, put("a", "x"))), 1)
 	for _, node := range []uint32{2, 6, 10} {
-		b.news(node, writeOff)
+		b.news(node, declareDead)
 	}
 	b.wantVersion(b.apply(b.request([]uint32{1, 5, 9}, put("b", "y"))), 2)
 	if c := b.census(&pb.Census{}); c.Crowded != 0 {

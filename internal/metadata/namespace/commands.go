@@ -74,8 +74,8 @@ func traitsOf(command *pb.Command) traits {
 	case *pb.Command_Advance:
 		return traits{withoutID: true, isPiece: true, sparesCollection: true, // It collects by itself.
 			run: func(s step, _ *pb.Command) *pb.Result { return s.advance() }}
-	case *pb.Command_Vouch:
-		return traits{withoutID: true, isPiece: true, run: func(s step, c *pb.Command) *pb.Result { return s.vouch(c.GetVouch()) }}
+	case *pb.Command_Verification:
+		return traits{withoutID: true, isPiece: true, run: func(s step, c *pb.Command) *pb.Result { return s.takeVerification(c.GetVerification()) }}
 	case *pb.Command_TellStores:
 		return traits{withoutID: true, run: func(s step, c *pb.Command) *pb.Result { return s.blocks.TellStores(c.GetTellStores()) }}
 	case *pb.Command_NoteBackup:
@@ -87,9 +87,9 @@ func traitsOf(command *pb.Command) traits {
 	case *pb.Command_Swap:
 		return traits{withoutID: true, sparesCollection: true,
 			run: func(s step, c *pb.Command) *pb.Result { return s.blocks.Swap(c.GetSwap()) }}
-	case *pb.Command_Relieve:
+	case *pb.Command_ReleaseCopies:
 		return traits{withoutID: true, sparesCollection: true, collectsAtLevelZero: true,
-			run: func(s step, c *pb.Command) *pb.Result { return s.blocks.Relieve(c.GetRelieve().GetKeys()) }}
+			run: func(s step, c *pb.Command) *pb.Result { return s.blocks.ReleaseCopies(c.GetReleaseCopies().GetKeys()) }}
 	case *pb.Command_Repair:
 		return traits{withoutID: true, run: func(s step, c *pb.Command) *pb.Result { return s.blocks.Repair(c.GetRepair()) }}
 	case *pb.Command_Report:

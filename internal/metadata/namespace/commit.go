@@ -17,7 +17,7 @@ func (s step) commit(commit *pb.Commit, id *varvepb.RequestId) *pb.Result {
 	if err := cmp.Or(checkCommit(commit), s.blocks.CheckPacks(commit.GetPacks())); err != nil {
 		return apply.Failed(err)
 	}
-	s.fallbacksAsked = commit.Unconfirmed.GetCode() == errs.Damaged
+	s.previousCopiesAsked = commit.Unconfirmed.GetCode() == errs.Damaged
 	froze := s.thaw(id)
 	if commit.Transaction != "" {
 		if err := s.checkBranchMeant(commit.Transaction, commit.BranchId); err != nil {
@@ -49,7 +49,7 @@ func (s step) commit(commit *pb.Commit, id *varvepb.RequestId) *pb.Result {
 		return apply.Failed(errHeldUp())
 	case commit.Unconfirmed == nil && (s.hasSlid(commit) || p.restoresUnasked(commit.AskedHead) || p.copiesUnasked(commit.CopiesHead)):
 		s.freeze(commit, id, 0, sourcesOf(commit.Changes, readsNewest))
-		refusal := refuseOvertaken()
+		refusal := refuseChangedSource()
 		refusal.Sources = s.presentSources(commit)
 		return refusal
 	case s.Header.StagedCommit != nil && s.holdsUp(p.eachPath):

@@ -35,14 +35,14 @@ func TestAnUploadEndsInTheEntryThatAppliesItsPut(t *testing.T) {
 	}
 }
 
-func TestOfTwoSpillsThatCompleteAnUploadOneCommits(t *testing.T) {
+func TestOfTwoImplicitTransactionsThatCompleteAnUploadOneCommits(t *testing.T) {
 	b := newRig(t)
 	ref, completion := b.uploadOfOnePart("")
 	var commits []*pb.Command
 	for range 2 {
-		spill := b.beginWith(&pb.Begin{LifeMs: 60_000, Kind: pb.Transaction_KIND_SPILL})
-		b.wantVersion(b.writeInto(spill, completion()), 0)
-		commits = append(commits, &pb.Command{Request: b.newID(), Op: &pb.Command_CommitTransaction{CommitTransaction: &pb.CommitTransaction{Transaction: spill}}})
+		implicit := b.beginWith(&pb.Begin{LifeMs: 60_000, Kind: pb.Transaction_KIND_IMPLICIT})
+		b.wantVersion(b.writeInto(implicit, completion()), 0)
+		commits = append(commits, &pb.Command{Request: b.newID(), Op: &pb.Command_CommitTransaction{CommitTransaction: &pb.CommitTransaction{Transaction: implicit}}})
 	}
 	b.wantVersion(b.apply(commits[0]), 1)
 	b.wantCode(b.apply(commits[1]).Error, errs.NotFound)

@@ -18,7 +18,7 @@ func TestALargeCopysConditionFailsOnlyWhileTheCopyHasASource(t *testing.T) {
 			}
 			b.wantVersion(b.commit(puts...), 1)
 			b.machine.pieceWork, met = 16, false
-			copying := b.spill(ifVersion(0, wholeFolder(cp("d/", "c/", false))))
+			copying := b.implicit(ifVersion(0, wholeFolder(cp("d/", "c/", false))))
 			for round := 0; b.machine.header.Head == 1 && b.machine.Progress().Urgent; round++ {
 				if met = round == moment; met {
 					b.wantVersion(b.commit(cp("d/1", "c/1", move)), 2)

@@ -45,7 +45,7 @@ func (s step) contest(l *pb.StagedCommit, lease *pb.Lease, path string, intent *
 		t.Intents++
 		s.blocks.NoteLate(l, intent)
 		if intent.File != nil {
-			noteOvertaken(l)
+			noteSourceChanged(l)
 		}
 		s.leases.Renew(lease, s.Header.LoggedMs)
 	}
@@ -77,9 +77,9 @@ func withPath(paths []string, path string) []string {
 // hasLost reports whether a commit has conflicts, and no reason to look for more.
 // Whoever then chooses a side does so for the paths that were listed, so the list must be whole.
 func (s step) hasLost(l *pb.StagedCommit, t *pb.Transaction) bool {
-	spill := t.Kind == pb.Transaction_KIND_SPILL
-	enough := l.ClaimsChecked || len(l.Conflicts) == maxPathsInError || spill && l.IntentsChecked ||
-		s.Header.Level < level.Two && (spill || len(l.Mend) > 0)
+	implicit := t.Kind == pb.Transaction_KIND_IMPLICIT
+	enough := l.ClaimsChecked || len(l.Conflicts) == maxPathsInError || implicit && l.IntentsChecked ||
+		s.Header.Level < level.Two && (implicit || len(l.Mend) > 0)
 	return len(l.Conflicts) > 0 && enough || len(l.Doubts) > 0 && l.ClaimsChecked
 }
 
@@ -96,7 +96,7 @@ func (s step) lose(lease *pb.Lease, l *pb.StagedCommit) *pb.Result {
 	what := "another commit came first"
 	if doubted {
 		what = explainDoubt(t)
-	} else if t.Kind == pb.Transaction_KIND_SPILL {
+	} else if t.Kind == pb.Transaction_KIND_IMPLICIT {
 		what = "a condition failed"
 	} else if s.heedsArrays(t) && slices.ContainsFunc(l.Conflicts, names.IsZarrMetadata) {
 		what = "another commit came first in a Zarr array whose metadata one of the two has changed, so values could land in the wrong cells"

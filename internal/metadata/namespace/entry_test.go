@@ -30,7 +30,7 @@ func TestAPathThatALargeCommitMustPlanAgainOutlastsItsBatch(t *testing.T) {
 	for _, folder := range []string{"a/1/", "a/2/", "a/3/", "a/4/"} {
 		b.commit(thousandPuts(folder, "first")...)
 	}
-	for copying := b.spill(wholeFolder(cp("a/", "b/", false))); b.machine.header.StagedCommit == nil; {
+	for copying := b.implicit(wholeFolder(cp("a/", "b/", false))); b.machine.header.StagedCommit == nil; {
 		copying.advance()
 	}
 	if b.inBatch(put("a/late")); !slices.Equal(b.machine.header.StagedCommit.Stale, []string{"a/late"}) {

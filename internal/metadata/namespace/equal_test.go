@@ -87,7 +87,7 @@ func TestATransactionDoesNotPublishACopyThatHasBeenLostSinceItsGatewayAsked(t *t
 	b.apply(commit)
 	for range 3 {
 		b.apply(&pb.Command{Op: &pb.Command_Advance{Advance: &pb.Advance{}}})
-		b.nowMs += mendPatienceMs + 1
+		b.nowMs += mendTimeoutMs + 1
 	}
 	b.wantCode(b.apply(commit).Error, errs.Unavailable)
 }

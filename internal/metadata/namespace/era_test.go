@@ -126,7 +126,7 @@ func TestARecoveryEndsLeasesAndTransactionsAndKeepsBranches(t *testing.T) {
 		t.Errorf("the branch gives %v, and the recovery says %v", err, b.describe().Recoveries)
 	}
 	for day := range 3 {
-		b.nowMs += fateLifeMs
+		b.nowMs += transactionOutcomeLifeMs
 		if b.applyOn(11+day, &pb.Command{Op: &pb.Command_Advance{Advance: &pb.Advance{}}}).More {
 			t.Fatal("collection goes through the refs that were stepped over")
 		}

@@ -9,9 +9,10 @@ import (
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
-// A write that cannot be spilled, and whose source is written without pause, would be overtaken for ever. So the second time it
-// freezes its sources: their writers wait until its next attempt, or for a few seconds. No answer's truth depends on that. Large commits
-// do not wait, nor does a write that has a freeze of its own, so two never wait for each other. One that waits gets none.
+// A write that cannot be staged in an implicit transaction, and whose source is written without pause, would be turned back for ever.
+// So the second time it freezes its sources: their writers wait until its next attempt, or for a few seconds. No answer's truth
+// depends on that. Large commits do not wait, nor does a write that has a freeze of its own, so two never wait for each other. One
+// that waits gets none.
 
 const (
 	freezeMs   = 3000

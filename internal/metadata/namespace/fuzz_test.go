@@ -262,15 +262,15 @@ func rowOf(key []byte) fuzztest.Message {
 	row := map[byte]fuzztest.Message{
 		schema.Header: &pb.Header{}, schema.Files: &pb.File{}, schema.DeadFiles: &pb.File{}, schema.Versions: &pb.History{},
 		schema.Snapshots: &pb.Snapshot{}, schema.Blocks: &pb.Block{}, schema.Packs: &pb.Pack{}, schema.Contents: &pb.Contents{},
-		schema.Stores: &pb.Store{}, schema.Layouts: &pb.Layout{}, schema.Replacements: &blockpb.PackId{}, schema.Leases: &pb.Lease{}, schema.Fates: &pb.Fate{},
-		schema.Intents: &pb.Intent{}, schema.Pins: &pb.Pin{}, schema.Kept: &pb.Changed{}, schema.Fallbacks: &pb.Fallback{},
+		schema.Stores: &pb.Store{}, schema.Layouts: &pb.Layout{}, schema.Replacements: &blockpb.PackId{}, schema.Leases: &pb.Lease{}, schema.TransactionOutcomes: &pb.TransactionOutcome{},
+		schema.Intents: &pb.Intent{}, schema.Pins: &pb.Pin{}, schema.Kept: &pb.Changed{}, schema.PreviousCopies: &pb.PreviousCopy{},
 		schema.Recodable: &pb.Contents{}, schema.Cleanups: &pb.Cleanup{}, schema.Outcomes: &pb.Outcomes{}, schema.SlowOutcomes: &pb.Result{}, schema.Keys: &pb.Key{},
 		schema.Calls: &pb.Key{}, schema.Forgotten: &pb.Forgotten{}, schema.Places: &pb.Places{},
 	}[key[0]]
 	switch {
 	case key[0] == schema.Versions && len(key) > schema.NumberedBytes && !tree.IsHistory(key):
 		return &pb.Changed{}
-	case key[0] == schema.Fallbacks && len(key) == blocks.MovesKeyBytes:
+	case key[0] == schema.PreviousCopies && len(key) == blocks.MovesKeyBytes:
 		return &pb.Moves{}
 	case row == nil:
 		return &pb.Mark{}

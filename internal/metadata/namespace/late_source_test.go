@@ -10,7 +10,7 @@ import (
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
-func TestACopyIsOvertakenOnlyByAWriteToItsSource(t *testing.T) {
+func TestACopyIsToldOfAChangeOnlyAfterAWriteToItsSource(t *testing.T) {
 	b := newRig(t)
 	copyAsked := func(head *uint64) *pb.Result {
 		return b.apply(&pb.Command{Request: b.newID(), Op: &pb.Command_Commit{Commit: &pb.Commit{Changes: []*pb.Change{cp("a", "b", false)}, CopiesHead: head}}})
@@ -19,24 +19,24 @@ func TestACopyIsOvertakenOnlyByAWriteToItsSource(t *testing.T) {
 	b.commit(put("b", "other"), put("c", "other"))
 	b.wantVersion(copyAsked(new(uint64(1))), 3)
 	b.commit(put("a", "later"))
-	if result := copyAsked(new(uint64(3))); !result.Overtaken || result.Error.Settled {
+	if result := copyAsked(new(uint64(3))); !result.SourceChanged || result.Error.Settled {
 		t.Fatalf("got %v for a copy of a file that the stores were not asked about", result)
 	}
 	b.wantVersion(copyAsked(nil), 5) // As in an older log.
 }
 
-func TestTheSpillOfASmallMoveAsksAgainAndHoldsUpOnlyItsPaths(t *testing.T) {
+func TestTheImplicitTransactionOfASmallMoveAsksAgainAndHoldsUpOnlyItsPaths(t *testing.T) {
 	b := newRig(t)
 	b.commit(put("a", "first"))
-	ref := b.apply(&pb.Command{Op: &pb.Command_Begin{Begin: &pb.Begin{Kind: pb.Transaction_KIND_SPILL, LifeMs: 1000, WatchesSources: true}}}).Outcome.Transaction
+	ref := b.apply(&pb.Command{Op: &pb.Command_Begin{Begin: &pb.Begin{Kind: pb.Transaction_KIND_IMPLICIT, LifeMs: 1000, WatchesSources: true}}}).Outcome.Transaction
 	piece := &pb.Commit{Transaction: ref, Changes: []*pb.Change{cp("a", "b", true)}, CopiesHead: new(uint64(0))}
 	b.wantVersion(b.apply(&pb.Command{Request: b.newID(), Op: &pb.Command_Commit{Commit: piece}}), 0)
 	b.wantVersion(b.commit(put("a", "second")), 2)
-	s := spilled{b, &pb.Command{Request: b.newID(), Op: &pb.Command_CommitTransaction{CommitTransaction: &pb.CommitTransaction{Transaction: ref, AskAgain: true}}}}
+	s := implicitCommit{b, &pb.Command{Request: b.newID(), Op: &pb.Command_CommitTransaction{CommitTransaction: &pb.CommitTransaction{Transaction: ref, AskAgain: true}}}}
 	b.wantCode(b.apply(s.commit).Error, errs.Unknown)
 	last := s.question(false)
 	b.wantVersion(b.commit(put("a", "third")), 3)
-	if s.vouch(last); b.machine.header.Head != 3 {
+	if s.takeVerification(last); b.machine.header.Head != 3 {
 		t.Fatal("it has moved a file that the stores were not asked about")
 	}
 	again := s.question(false)
@@ -44,7 +44,7 @@ func TestTheSpillOfASmallMoveAsksAgainAndHoldsUpOnlyItsPaths(t *testing.T) {
 		t.Fatalf("got %v for a write that would overtake it again", e)
 	}
 	b.wantVersion(b.commit(put("elsewhere", "later")), 4)
-	s.vouch(again)
+	s.takeVerification(again)
 	b.wantVersion(b.apply(s.commit), 5)
 	b.wantVersion(b.commit(put("a", "fourth")), 6)
 }
@@ -60,14 +60,14 @@ func (b *rig) wantHeldUp(result *pb.Result) {
 	}
 }
 
-func (b *rig) wantOvertaken(result *pb.Result) {
+func (b *rig) wantSourceChanged(result *pb.Result) {
 	b.t.Helper()
-	if !result.Overtaken || result.Error.Settled {
+	if !result.SourceChanged || result.Error.Settled {
 		b.t.Fatalf("got %v for a copy of a file that the stores were not asked about", result)
 	}
 }
 
-func TestAWriteThatIsOvertakenAgainFreezesItsSourceUntilItsNextAttemptOrForAWhile(t *testing.T) {
+func TestAWriteWhoseSourceChangesAgainFreezesItUntilItsNextAttemptOrForAWhile(t *testing.T) {
 	b, change := newRig(t), cp("a", "b", false)
 	b.lease = b.reserve(&pb.Reserve{LifeMs: 600_000, NeedBytes: 1 << 20}).Lease.Id
 	change.Change.GetCopy().FromRef = "~0"
@@ -76,22 +76,22 @@ func TestAWriteThatIsOvertakenAgainFreezesItsSourceUntilItsNextAttemptOrForAWhil
 	}
 	id := b.newID()
 	b.commit(put("a", "first"))
-	b.wantOvertaken(attempt(id, 0, false))
+	b.wantSourceChanged(attempt(id, 0, false))
 	b.wantVersion(b.commit(put("a", "second")), 2)
-	b.wantOvertaken(attempt(id, 1, true))
+	b.wantSourceChanged(attempt(id, 1, true))
 	b.wantHeldUp(b.commit(put("a", "third")))
 	b.wantVersion(b.commit(put("aa", "elsewhere")), 3)
 	b.wantVersion(attempt(id, 2, true), 4)
 	b.wantVersion(b.commit(put("a", "third")), 5)
 
 	// This one's gateway dies.
-	b.wantOvertaken(attempt(b.newID(), 4, true))
+	b.wantSourceChanged(attempt(b.newID(), 4, true))
 	b.wantHeldUp(b.commit(put("a", "fourth")))
 	b.nowMs += freezeMs
 	b.wantVersion(b.commit(put("a", "fourth")), 6)
 }
 
-func TestACopyWithinABranchIsOvertakenOnlyByAWriteToItsSourceThere(t *testing.T) {
+func TestACopyWithinABranchIsToldOfAChangeOnlyAfterAWriteToItsSourceThere(t *testing.T) {
 	b := newRig(t)
 	b.apply(&pb.Command{Op: &pb.Command_Begin{Begin: &pb.Begin{Kind: pb.Transaction_KIND_LONG, Branch: "work"}}})
 	write := func(path string) *pb.Result {
@@ -102,7 +102,7 @@ func TestACopyWithinABranchIsOvertakenOnlyByAWriteToItsSourceThere(t *testing.T)
 	}
 	id, asked := b.newID(), b.machine.header.Applied
 	b.wantVersion(write("a"), 0)
-	b.wantOvertaken(attempt(id, asked))
+	b.wantSourceChanged(attempt(id, asked))
 	asked = b.machine.header.Applied
 	b.wantHeldUp(write("a"))
 	b.wantVersion(write("elsewhere"), 0)
@@ -112,23 +112,23 @@ func TestACopyWithinABranchIsOvertakenOnlyByAWriteToItsSourceThere(t *testing.T)
 }
 
 // watchingCopy returns a copy of a folder that waits for its last question.
-func watchingCopy(t *testing.T) spilled {
+func watchingCopy(t *testing.T) implicitCommit {
 	b := newRig(t)
 	b.lease = b.reserve(&pb.Reserve{LifeMs: 600_000, NeedBytes: 1 << 20}).Lease.Id
 	b.commit(put("d/a", "first"), put("d/z", "first too"))
-	ref := b.apply(&pb.Command{Op: &pb.Command_Begin{Begin: &pb.Begin{Kind: pb.Transaction_KIND_SPILL, LifeMs: 3_600_000, WatchesSources: true}}}).Outcome.Transaction
+	ref := b.apply(&pb.Command{Op: &pb.Command_Begin{Begin: &pb.Begin{Kind: pb.Transaction_KIND_IMPLICIT, LifeMs: 3_600_000, WatchesSources: true}}}).Outcome.Transaction
 	b.wantVersion(b.commitAs(b.newID(), &pb.Commit{Transaction: ref, Changes: []*pb.Change{wholeFolder(cp("d/", "e/", false))}, CopiesHead: new(uint64)}), 0)
-	s := spilled{b, &pb.Command{Request: b.newID(), Op: &pb.Command_CommitTransaction{CommitTransaction: &pb.CommitTransaction{Transaction: ref, AskAgain: true, Unread: true}}}}
+	s := implicitCommit{b, &pb.Command{Request: b.newID(), Op: &pb.Command_CommitTransaction{CommitTransaction: &pb.CommitTransaction{Transaction: ref, AskAgain: true, Unread: true}}}}
 	b.wantCode(b.apply(s.commit).Error, errs.Unknown)
-	s.vouch(s.question(true))
+	s.takeVerification(s.question(true))
 	return s
 }
 
 // inQuestion returns a file of each pack that the stores are to be asked about.
-func (s spilled) inQuestion() string {
+func (s implicitCommit) inQuestion() string {
 	rows := s.db.View(s.group)
 	defer rows.Close()
-	q := Questions(rows)[0]
+	q := VerifyRequests(rows)[0]
 	asked := &pb.ListReferences{Of: pb.ListReferences_OF_INTENTS, Transaction: q.Transaction, WrittenSince: q.LateSince}
 	return fmt.Sprint(s.ask(&pb.Query{Op: &pb.Query_ListReferences{ListReferences: asked}}).References.Paths)
 }
@@ -139,7 +139,7 @@ func TestALargeCopyAsksAboutItsLateFilesAloneAndHoldsUpNobodyWhileItGainsOnThem(
 		answer := s.question(false)
 		s.wantVersion(s.rig.commit(put(fmt.Sprint("d/", i), fmt.Sprint("late ", i))), uint64(2+i))
 		s.nowMs += tookMs
-		if s.vouch(answer); s.machine.header.Head != uint64(2+i) {
+		if s.takeVerification(answer); s.machine.header.Head != uint64(2+i) {
 			t.Fatal("it has copied a file that the stores were not asked about")
 		}
 		if got := s.inQuestion(); !strings.HasSuffix(got, fmt.Sprint("e/", i, "]")) || strings.Count(got, " ") > 1 {
@@ -148,7 +148,7 @@ func TestALargeCopyAsksAboutItsLateFilesAloneAndHoldsUpNobodyWhileItGainsOnThem(
 	}
 	last := s.question(false)
 	s.wantHeldUp(s.rig.commit(put("d/z", "later")))
-	s.vouch(last)
+	s.takeVerification(last)
 	s.wantVersion(s.apply(s.commit), 5)
 }
 
@@ -156,9 +156,9 @@ func TestANewLeaderAsksAboutAllOfALargeCopyAgain(t *testing.T) {
 	s := watchingCopy(t)
 	whole := s.question(false)
 	s.wantVersion(s.rig.commit(put("d/z", "later")), 2)
-	s.vouch(whole)
+	s.takeVerification(whole)
 	late := s.question(false)
-	s.applyElected(&pb.Command{Op: &pb.Command_Vouch{Vouch: late}})
+	s.applyElected(&pb.Command{Op: &pb.Command_Verification{Verification: late}})
 	if s.machine.header.Head != 2 {
 		t.Fatal("it was published on an answer that the last leader brought")
 	}
@@ -167,7 +167,7 @@ func TestANewLeaderAsksAboutAllOfALargeCopyAgain(t *testing.T) {
 	}
 }
 
-// Else copies onto their own source would overtake each other, and between them keep it frozen for ever.
+// Else copies onto their own source would turn each other back, and between them keep it frozen for ever.
 func TestAWriteThatWaitsForAFreezeGetsNoneOfItsOwn(t *testing.T) {
 	b, change := newRig(t), cp("a", "a", false)
 	change.Change.GetCopy().FromRef = "~0"
@@ -176,7 +176,7 @@ func TestAWriteThatWaitsForAFreezeGetsNoneOfItsOwn(t *testing.T) {
 	}
 	first, second := b.newID(), b.newID()
 	b.commit(put("a", "first"))
-	b.wantOvertaken(attempt(first, 0))
+	b.wantSourceChanged(attempt(first, 0))
 	b.wantHeldUp(attempt(second, 0))
 	b.wantVersion(attempt(first, 1), 2)
 	b.wantVersion(b.commit(put("a", "second")), 3)
@@ -197,7 +197,7 @@ func TestALargeCopyToABranchTakesNoLateFileHoweverManyVersionsHideIt(t *testing.
 		b.commit(thousandPuts("other/", "other")...)
 	}
 	b.commit(put("d/z", "later"))
-	b.wantOvertaken(attempt(b.newID(), 8))
+	b.wantSourceChanged(attempt(b.newID(), 8))
 
 	id := b.newID()
 	b.machine.pieceWork = 1
@@ -210,7 +210,7 @@ func TestALargeCopyToABranchTakesNoLateFileHoweverManyVersionsHideIt(t *testing.
 	}
 }
 
-func TestALargeCopyThatIsOvertakenAgainOnItsWayToABranchFreezesItsSource(t *testing.T) {
+func TestALargeCopyWhoseSourceChangesAgainOnItsWayToABranchFreezesIt(t *testing.T) {
 	for ref, writtenTo := range map[string]string{"~0": "", "": "work"} {
 		b, change := newRig(t), wholeFolder(cp("d/", "e/", false))
 		change.Change.GetCopy().FromRef = ref
@@ -229,7 +229,7 @@ func TestALargeCopyThatIsOvertakenAgainOnItsWayToABranchFreezesItsSource(t *test
 		}
 		id, overtaken := b.newID(), asked()
 		write()
-		b.wantOvertaken(b.commitAs(id, overtaken))
+		b.wantSourceChanged(b.commitAs(id, overtaken))
 		again := asked()
 		b.wantHeldUp(write())
 		b.wantCode(b.commitAs(id, again).Error, errs.Unknown)

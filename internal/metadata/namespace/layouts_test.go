@@ -64,7 +64,7 @@ func TestANodeThatHoldsNothingOfANamespaceIsNoTroubleToIt(t *testing.T) {
 		b.endLease(lease, nil)
 	}
 	for _, change := range []func(*pb.Store){
-		func(s *pb.Store) { s.Down = true }, func(s *pb.Store) { s.Down, s.Crashes = false, 1 }, writeOff,
+		func(s *pb.Store) { s.Down = true }, func(s *pb.Store) { s.Down, s.Crashes = false, 1 }, declareDead,
 	} {
 		news := b.machine.stores.ByNode[bystander].CloneVT()
 		if change(news); b.concerns(news) {
@@ -99,7 +99,7 @@ func TestAPackThatEntersOnOldNewsMakesItsNodesAConcern(t *testing.T) {
 func TestALossIsCountedWithoutReadingPacksAndOnlyThoseInNeedAreRead(t *testing.T) {
 	const held = 300
 	b := spreadRig(t, held)
-	b.news(1, writeOff)
+	b.news(1, declareDead)
 	var counts, status, lists int
 	if found := b.counting(&counts, &pb.Query{Op: &pb.Query_Inspect{Inspect: &pb.Inspect{}}}).Inspection; found.Counts[2] != held {
 		t.Errorf("the needs are %v", found)
@@ -177,9 +177,9 @@ func TestPacksThatLackOnlyShardsOfAZoneThatHasGoneDownRankAfterOtherLosses(t *te
 	wantCounts(map[uint32]uint64{blocks.RankOutage: 3, blocks.RankOutage + 1: 7})
 	b.tell(10, 2, false)
 	wantCounts(map[uint32]uint64{0: 1, blocks.RankOutage: 3, blocks.RankOutage + 1: 6})
-	mark(writeOff)
+	mark(declareDead)
 	wantCounts(map[uint32]uint64{0: 4, 1: 6})
-	mark(func(s *pb.Store) { s.Down, s.WrittenOff = false, false })
+	mark(func(s *pb.Store) { s.Down, s.DeclaredDead = false, false })
 	wantCounts(map[uint32]uint64{2: 1})
 }
 
@@ -188,7 +188,7 @@ func BenchmarkFailure(t *testing.B) {
 	const held = 15_000
 	b := spreadRig(t, held)
 	b.must(b.db.Flush(t.Context()))
-	b.news(1, writeOff)
+	b.news(1, declareDead)
 	measure := func(unit string, count int, work func()) {
 		before := processCPU()
 		work()

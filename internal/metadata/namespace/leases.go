@@ -82,6 +82,6 @@ func (s step) leaseOf(ref string) uint64 {
 	if ref == "" {
 		return 0
 	}
-	fate, _ := readFate(s.Rows, s.Header, ref) // The write itself will be told why there is none.
-	return fate.GetLease()
+	outcome, _ := readTransactionOutcome(s.Rows, s.Header, ref) // The write itself will be told why there is none.
+	return outcome.GetLease()
 }

@@ -341,12 +341,12 @@ func (l *life) rewrite(n *lifeSpace) {
 	if l.nowMs%2000 < 500 && p.PackBytes-p.StoredBytes-(p.RecodablePackBytes-p.RecodableBytes) >= p.PackBytes/4 {
 		l.move(n, "compact", &pb.Survey{DeadSixteenths: 8, MostBytes: swapBytes, SpareRecodable: true})
 	}
-	if p.Relieving {
-		relieve := &pb.Relieve{}
-		for _, found := range n.ask(&pb.Query{Op: &pb.Query_Survey{Survey: &pb.Survey{Fallbacks: []byte{}, Brief: true, MostBytes: 32 << 20}}}).Fallbacks.Found {
-			relieve.Keys = append(relieve.Keys, found.Key)
+	if p.ReleasingCopies {
+		releaseCopies := &pb.ReleaseCopies{}
+		for _, found := range n.ask(&pb.Query{Op: &pb.Query_Survey{Survey: &pb.Survey{PreviousCopies: []byte{}, Brief: true, MostBytes: 32 << 20}}}).PreviousCopies.Found {
+			releaseCopies.Keys = append(releaseCopies.Keys, found.Key)
 		}
-		n.enqueue("release", &pb.Command{Op: &pb.Command_Relieve{Relieve: relieve}})
+		n.enqueue("release", &pb.Command{Op: &pb.Command_ReleaseCopies{ReleaseCopies: releaseCopies}})
 	}
 	// A namespace that trickles gathers its copies for a while.
 	if l.namespaces == 1 || (l.nowMs/lifeTickMs+n.group)%20 == 0 {

@@ -94,8 +94,8 @@ func Open(rows *tables.Reader) (*Machine, error) {
 type step struct {
 	*Machine
 	*scratch
-	// fallbacksAsked says that their stores have been asked about the commit, and so know more than the rows.
-	fallbacksAsked bool
+	// previousCopiesAsked says that their stores have been asked about the commit, and so know more than the rows.
+	previousCopiesAsked bool
 }
 
 // newStep completes an entry's context, and gives each part its share of it.
@@ -147,7 +147,7 @@ func (m *Machine) Apply(batch *tables.Batch, index uint64, data []byte) *pb.Resu
 	var result *pb.Result
 	if command.Request != nil {
 		result = s.once(command)
-		s.dropUnusedSpill(command.GetCommitTransaction())
+		s.dropUnusedImplicit(command.GetCommitTransaction())
 	} else {
 		result = s.upkeep(kind, command)
 	}
@@ -199,7 +199,7 @@ func (s step) passTime(entry *pb.Entry) {
 		h.LoggedMs = max(h.LoggedMs, entry.LoggedMs)
 	}
 	s.requests.ForgetOld(beforeMs)
-	if h.LoggedMs >= h.FatesMarkedMs+fateLifeMs {
-		h.FatesOld, h.FatesMarked, h.FatesMarkedMs = h.FatesMarked, h.TransactionsBegun, h.LoggedMs
+	if h.LoggedMs >= h.TransactionOutcomesMarkedMs+transactionOutcomeLifeMs {
+		h.TransactionOutcomesOld, h.TransactionOutcomesMarked, h.TransactionOutcomesMarkedMs = h.TransactionOutcomesMarked, h.TransactionsBegun, h.LoggedMs
 	}
 }

@@ -69,7 +69,7 @@ func (s step) importBranch(branch *varvepb.Transaction) *pb.Result {
 		return apply.Failed(err)
 	}
 	keepsID := s.Header.Level >= level.Two && branch.GetBranchId() != 0
-	if keepsID && branch.GetBranchId() == s.Index || s.Header.Level >= level.Two && schema.Marked(s.Rows, formerFateKey(branch.Ref, s.Index)) {
+	if keepsID && branch.GetBranchId() == s.Index || s.Header.Level >= level.Two && schema.Marked(s.Rows, formerOutcomeKey(branch.Ref, s.Index)) {
 		return apply.Failed(errIDTaken())
 	}
 	if old := s.leases.Open[s.leaseOf(branch.Ref)]; old.GetTransaction().GetBranch() {
@@ -80,10 +80,10 @@ func (s step) importBranch(branch *varvepb.Transaction) *pb.Result {
 	defer s.backdate(branch.BeganUnixMs)()
 	result := s.beginBranch(&pb.Begin{Branch: branch.Ref, Ref: names.VersionRef(base), Author: branch.Author})
 	if keepsID && result.Error == nil {
-		s.Batch.Put(formerFateKey(branch.Ref, branch.GetBranchId()), &pb.Fate{BranchId: s.Index})
+		s.Batch.Put(formerOutcomeKey(branch.Ref, branch.GetBranchId()), &pb.TransactionOutcome{BranchId: s.Index})
 	}
 	if result.Error == nil && schema.Marked(s.Rows, untoldKey()) {
-		s.Batch.Put(broughtKey(s.Index), &pb.Fate{BranchId: s.Index})
+		s.Batch.Put(broughtKey(s.Index), &pb.TransactionOutcome{BranchId: s.Index})
 	}
 	return result
 }

@@ -15,34 +15,35 @@ import (
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
-// A job may repeat in a mirror the merge or the deletion that it asked of the source. So the fates of branches come too (branch_names.go).
+// A job may repeat in a mirror the merge or the deletion that it asked of the source. So the outcomes of branches come too
+// (branch_names.go).
 
-// listEnded pages through the fates. A name's own comes before its former ones.
+// listEnded pages through the transaction outcomes. A name's own comes before its former ones.
 func (q query) listEnded(from string) *varvepb.EndedBranches {
-	page, fates := &varvepb.EndedBranches{}, q.rows.ScanPrefix(schema.TableKey(schema.Fates))
-	defer fates.Close()
-	for fates.Seek(schema.TextKey(schema.Fates, from)); fates.Valid(); fates.Next() {
-		key, fate := string(fates.Key()[1:]), &pb.Fate{}
+	page, outcomes := &varvepb.EndedBranches{}, q.rows.ScanPrefix(schema.TableKey(schema.TransactionOutcomes))
+	defer outcomes.Close()
+	for outcomes.Seek(schema.TextKey(schema.TransactionOutcomes, from)); outcomes.Valid(); outcomes.Next() {
+		key, outcome := string(outcomes.Key()[1:]), &pb.TransactionOutcome{}
 		if key != from && (len(page.Listed) == schema.MaxPieceChanges || schema.PageIsSpent(q.rows)) {
 			page.Next = key
 			break
 		}
 		name, id, _ := strings.Cut(key, "#")
-		fates.Read(fate)
-		if names.IsName(name) && !hasEnded(fate) && fate.Lease == 0 {
-			fate = q.fateBySourcesID(name, id, fate.BranchId)
+		outcomes.Read(outcome)
+		if names.IsName(name) && !hasEnded(outcome) && outcome.Lease == 0 {
+			outcome = q.outcomeBySourcesID(name, id, outcome.BranchId)
 		}
-		if !mayRest(name) || !hasEnded(fate) {
+		if !mayRest(name) || !hasEnded(outcome) {
 			continue
 		}
-		ended := &varvepb.EndedBranch{Name: name, BranchId: fate.BranchId, Version: fate.Version, RestMs: schema.Less(fate.RestsUntilMs, q.header.LoggedMs)}
+		ended := &varvepb.EndedBranch{Name: name, BranchId: outcome.BranchId, Version: outcome.Version, RestMs: schema.Less(outcome.RestsUntilMs, q.header.LoggedMs)}
 		switch id {
 		case "":
 			ended.Role = varvepb.EndedBranch_LAST
 		case "0":
 			ended.Role = varvepb.EndedBranch_PREVIOUS
 		}
-		if fate.RestsUntilMs == 0 {
+		if outcome.RestsUntilMs == 0 {
 			ended.RestMs = branchRestMs // It ended at level 0, perhaps just now.
 		}
 		page.Listed = append(page.Listed, ended)
@@ -50,21 +51,23 @@ func (q query) listEnded(from string) *varvepb.EndedBranches {
 	return page
 }
 
-// fateBySourcesID returns that of a branch which a source knew by another ID, under that ID.
-func (q query) fateBySourcesID(name, given string, own uint64) *pb.Fate {
-	fate := &pb.Fate{}
-	q.rows.Get(schema.TextKey(schema.Fates, name), fate)
-	if fate.BranchId != own {
-		fate = &pb.Fate{}
-		q.rows.Get(formerFateKey(name, own), fate)
+// outcomeBySourcesID returns that of a branch which a source knew by another ID, under that ID.
+func (q query) outcomeBySourcesID(name, given string, own uint64) *pb.TransactionOutcome {
+	outcome := &pb.TransactionOutcome{}
+	q.rows.Get(schema.TextKey(schema.TransactionOutcomes, name), outcome)
+	if outcome.BranchId != own {
+		outcome = &pb.TransactionOutcome{}
+		q.rows.Get(formerOutcomeKey(name, own), outcome)
 	}
-	fate.BranchId, _ = strconv.ParseUint(given, 10, 64) // The key was made of a number.
-	return fate
+	outcome.BranchId, _ = strconv.ParseUint(given, 10, 64) // The key was made of a number.
+	return outcome
 }
 
 func mayRest(name string) bool { return names.IsName(name) || name == names.AnyBranch }
 
-func hasEnded(fate *pb.Fate) bool { return fate.Version != 0 || fate.Error != nil }
+func hasEnded(outcome *pb.TransactionOutcome) bool {
+	return outcome.Version != 0 || outcome.Error != nil
+}
 
 // importEnded may be given a page twice.
 func (s step) importEnded(listed []*varvepb.EndedBranch) *pb.Result {
@@ -73,47 +76,47 @@ func (s step) importEnded(listed []*varvepb.EndedBranch) *pb.Result {
 	}
 	for _, ended := range listed {
 		if !schema.Marked(s.Rows, schema.TextKey(schema.Snapshots, ended.Name)) { // A source that was recovered may have given the name again.
-			s.importFate(ended)
+			s.importTransactionOutcome(ended)
 		}
 	}
 	return apply.Succeeded(s.Header.Head)
 }
 
-func (s step) importFate(ended *varvepb.EndedBranch) {
+func (s step) importTransactionOutcome(ended *varvepb.EndedBranch) {
 	name, open := ended.Name, s.leaseOf(ended.Name)
-	if known := (&pb.Fate{}); open != 0 && ended.BranchId != 0 && s.Rows.Get(formerFateKey(name, ended.BranchId), known) && !hasEnded(known) && known.BranchId == open {
+	if known := (&pb.TransactionOutcome{}); open != 0 && ended.BranchId != 0 && s.Rows.Get(formerOutcomeKey(name, ended.BranchId), known) && !hasEnded(known) && known.BranchId == open {
 		if ended.Version == 0 || ended.Version > s.Header.Head {
 			return // It has ended since it was brought, and the finish says whether it stays.
 		}
 		s.discard(s.leases.Open[open], nil)
 		open = 0
 	}
-	fate := &pb.Fate{BranchId: ended.BranchId, Version: ended.Version, RestsUntilMs: max(1, s.Header.LoggedMs+min(ended.RestMs, branchRestMs))}
+	outcome := &pb.TransactionOutcome{BranchId: ended.BranchId, Version: ended.Version, RestsUntilMs: max(1, s.Header.LoggedMs+min(ended.RestMs, branchRestMs))}
 	if ended.Version == 0 || ended.Version > s.Header.Head {
-		fate.Version, fate.Error = 0, errNotBrought()
+		outcome.Version, outcome.Error = 0, errNotBrought()
 	}
 	if name == names.AnyBranch {
-		s.Batch.Put(previousFateKey(name), fate)
+		s.Batch.Put(previousOutcomeKey(name), outcome)
 		if ended.RestMs > branchRestMs { // A source that only passes it on gives what is left of the day.
-			s.Batch.Put(untoldKey(), &pb.Fate{})
+			s.Batch.Put(untoldKey(), &pb.TransactionOutcome{})
 		}
 		return
 	}
-	if fate.BranchId != 0 {
-		s.Batch.Put(formerFateKey(name, fate.BranchId), fate)
+	if outcome.BranchId != 0 {
+		s.Batch.Put(formerOutcomeKey(name, outcome.BranchId), outcome)
 	}
 	if ended.Role == varvepb.EndedBranch_FORMER {
 		return
 	}
-	key, last, previous := schema.TextKey(schema.Fates, name), &pb.Fate{}, &pb.Fate{}
-	isLater := !s.Rows.Get(key, last) || ended.RestMs > 0 && last.RestsUntilMs < fate.RestsUntilMs
+	key, last, previous := schema.TextKey(schema.TransactionOutcomes, name), &pb.TransactionOutcome{}, &pb.TransactionOutcome{}
+	isLater := !s.Rows.Get(key, last) || ended.RestMs > 0 && last.RestsUntilMs < outcome.RestsUntilMs
 	if open == 0 && (ended.Role == varvepb.EndedBranch_LAST || isLater) {
-		s.Batch.Put(key, fate)
+		s.Batch.Put(key, outcome)
 		return
 	}
-	s.Rows.Get(previousFateKey(name), previous)
-	if previous.RestsUntilMs <= fate.RestsUntilMs {
-		s.Batch.Put(previousFateKey(name), fate)
+	s.Rows.Get(previousOutcomeKey(name), previous)
+	if previous.RestsUntilMs <= outcome.RestsUntilMs {
+		s.Batch.Put(previousOutcomeKey(name), outcome)
 	}
 }
 

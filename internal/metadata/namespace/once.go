@@ -28,7 +28,7 @@ func (s step) once(command *pb.Command) *pb.Result {
 	}
 	result := s.markShown(command, s.serve(command))
 	// These judge the attempt and not the request, which may be sent again in another form or later.
-	if len(result.Refusals) == 0 && !result.TooLarge && !result.Overtaken && !result.Error.GetInProgress() && !result.Error.GetSendBytes() {
+	if len(result.Refusals) == 0 && !result.TooLarge && !result.SourceChanged && !result.Error.GetInProgress() && !result.Error.GetSendBytes() {
 		s.requests.Record(id, result)
 	}
 	return result

@@ -22,7 +22,7 @@ func (s step) collect() {
 	s.tree.Expire()
 	s.tree.DoCleanups()
 	s.requests.ForgetKeys(s.Budget())
-	s.forgetFates(s.Budget())
+	s.forgetTransactionOutcomes(s.Budget())
 	s.Halvings = halvings
 	h.Behind = collectionDueMs(h) <= h.LoggedMs
 	if !h.Behind {
@@ -78,7 +78,7 @@ func collectionTimes(h *pb.Header) (dueMs, advanceMs uint64) {
 
 // collectionDueMs returns the logged time from which Advance has something to collect.
 func collectionDueMs(h *pb.Header) uint64 {
-	if h.FatesForgotten < h.FatesOld {
+	if h.TransactionOutcomesForgotten < h.TransactionOutcomesOld {
 		return 0
 	}
 	return min(tree.ExpiryDueMs(h), requests.KeysDueMs(h))

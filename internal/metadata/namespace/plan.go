@@ -250,12 +250,14 @@ func (p *plan) noteAbsent(change *varvepb.Change) {
 	}
 }
 
-// lags reports whether it plans a spill's piece at a version that is no longer the newest. A refusal must be true of the newest.
+// lags reports whether it plans an implicit transaction's piece at a version that is no longer the newest. A refusal must be true of
+// the newest.
 func (p *plan) lags() bool {
 	return p.deferred && p.Header.Level >= level.Two && p.base.Version < p.Header.Head
 }
 
-// outdated reports whether what it reads at a path is no ground to refuse. The spill's check finds such a path stale, and judges it anew.
+// outdated reports whether what it reads at a path is no ground to refuse. The implicit transaction's check finds such a path stale,
+// and judges it anew.
 func (p *plan) outdated(path string) bool { return p.lags() && p.changedSince(p.base.Version, path) }
 
 // full reports whether to stop before a path. A piece always gets past the one that it starts at.
@@ -316,7 +318,7 @@ func (p *plan) copy(change *varvepb.Change, path string, file *pb.File) error {
 // reuse writes a file that the namespace already has (rule 4). A transaction's own may be one that it uploaded.
 func (p *plan) reuse(from, to string, file *pb.File, ifVersion *uint64) error {
 	if !p.takesLost && p.blocks.KnownLost(file) {
-		err := p.blocks.ErrLost(file, "%q", from, p.fallbacksAsked)
+		err := p.blocks.ErrLost(file, "%q", from, p.previousCopiesAsked)
 		err.Paths = []*varvepb.PathVersion{{Path: from, Version: publicVersion(file)}}
 		return err
 	}
@@ -353,7 +355,7 @@ func (p *plan) write(path string, file *pb.File, ifVersion *uint64, uploaded boo
 }
 
 // addEdit counts the rows that a path has already, since to change it is to write them again: a file that dies moves to
-// another table, and a spill's deletion keeps what the spill has written there.
+// another table, and an implicit transaction's deletion keeps what that transaction has written there.
 func (p *plan) addEdit(path string, before *pb.File) *edit {
 	e := p.edits.Add(path)
 	e.path, e.before, p.edited = path, before, append(p.edited, e)

@@ -24,7 +24,7 @@ type Progress struct {
 	DueMs, AdvanceMs uint64
 	// Mending says that a commit waits for the packs that a Survey names to be rewritten, and gives up after some Advances.
 	Mending bool
-	// Asking says that a commit waits for the stores' word, and Questions finds it.
+	// Asking says that a commit waits for verification, and VerifyRequests finds it.
 	Asking bool
 	// Paused says that a job waits for an Advance that is not short of room.
 	Paused bool
@@ -38,8 +38,8 @@ type Progress struct {
 	RecodableBytes, RecodablePackBytes uint64
 	// Raising says that blocks may be weaker than the settings ask, and a Survey finds them.
 	Raising bool
-	// Relieving says that there are fallbacks, which a Survey finds.
-	Relieving bool
+	// ReleasingCopies says that there are previous copies, which a Survey finds.
+	ReleasingCopies bool
 	// SealIndex and HadSnapshot are what the root's tombstone cites, once the namespace is sealed.
 	SealIndex   uint64
 	HadSnapshot bool
@@ -51,7 +51,7 @@ const TidyShare = 64
 
 // NeedsUpkeep reports whether upkeep or repair has any reason to look at the namespace.
 func (p Progress) NeedsUpkeep() bool {
-	return p.Mending || p.Raising || p.Relieving || p.RecodableBytes > 0 || p.PackBytes-p.StoredBytes > p.PackBytes/TidyShare ||
+	return p.Mending || p.Raising || p.ReleasingCopies || p.RecodableBytes > 0 || p.PackBytes-p.StoredBytes > p.PackBytes/TidyShare ||
 		p.TroubleIndex > p.MendedIndex || p.FaultyPacks > 0 || p.CrashIndex != 0
 }
 
@@ -73,10 +73,10 @@ func (m *Machine) Progress() Progress {
 		p.LeasesDueMs = m.leases.DueMs()
 		p.Mending = len(h.StagedCommit.GetMend()) > 0
 		p.DueMs, p.AdvanceMs = collectionTimes(h)
-		p.Asking = awaitsVouch(h.StagedCommit) || slices.ContainsFunc(h.Committing, m.unread)
+		p.Asking = awaitsVerification(h.StagedCommit) || slices.ContainsFunc(h.Committing, m.unread)
 		p.Paused = slices.ContainsFunc(h.Working, m.paused)
 		p.Urgent = m.anyGoesOn(h.Working) || len(h.StagedCommit.GetStale()) > 0 || !p.Mending && m.commitCanAdvance()
-		p.Raising, p.Relieving = blocks.MayBeWeak(h) || m.leftWeak, h.Fallbacks > 0
+		p.Raising, p.ReleasingCopies = blocks.MayBeWeak(h) || m.leftWeak, h.PreviousCopies > 0
 		p.TroubleIndex, p.MendedIndex, p.FaultyPacks, p.CrashIndex = h.TroubleIndex, h.MendedIndex, h.FaultyPacks, m.stores.CrashIndex
 		if h.RecodableBytes > 0 && m.stores.Policy(h).RecodesNow() {
 			p.RecodableBytes, p.RecodablePackBytes = h.RecodableBytes, h.RecodablePackBytes

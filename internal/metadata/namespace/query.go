@@ -185,8 +185,8 @@ func DueForRenewal(rows *tables.Reader, ref string, loggedMs uint64) bool {
 	if !names.IsTransaction(ref) {
 		return false
 	}
-	fate, lease := &pb.Fate{}, &pb.Lease{}
-	return rows.Get(schema.TextKey(schema.Fates, ref), fate) && rows.Get(schema.NumberKey(schema.Leases, fate.Lease), lease) && lease.RenewedMs < loggedMs
+	outcome, lease := &pb.TransactionOutcome{}, &pb.Lease{}
+	return rows.Get(schema.TextKey(schema.TransactionOutcomes, ref), outcome) && rows.Get(schema.NumberKey(schema.Leases, outcome.Lease), lease) && lease.RenewedMs < loggedMs
 }
 
 func locateFile(t tree.Tree, scratch *QueryScratch, q *pb.Locate) (*pb.Located, error) {
@@ -236,10 +236,10 @@ func locateFile(t tree.Tree, scratch *QueryScratch, q *pb.Locate) (*pb.Located, 
 		place := scratch.places.Add(&found.Places)
 		place.Block, place.Pack, place.Offset, place.SliceHashes = b, known.PackOf(t.Rows, row), row.Offset, row.SliceHashes
 	}
-	if q.Fallbacks && len(found.Places) > 0 && t.Header.Fallbacks > 0 {
+	if q.PreviousCopies && len(found.Places) > 0 && t.Header.PreviousCopies > 0 {
 		first := found.Places[0]
-		found.Fallbacks = blocks.FallbackPlaces(t.Rows, func(hash []byte) bool { return bytes.Equal(hash, first.Block.Sha256) })
-		for _, place := range found.Fallbacks {
+		found.PreviousCopies = blocks.PreviousCopyPlaces(t.Rows, func(hash []byte) bool { return bytes.Equal(hash, first.Block.Sha256) })
+		for _, place := range found.PreviousCopies {
 			place.SliceHashes = first.SliceHashes
 		}
 	}

@@ -30,7 +30,7 @@ func TestARaiseIsNotOverIfCompactionHasMovedAWeakBlockMeanwhile(t *testing.T) {
 	}
 }
 
-func TestARaiseWaitsForTheZonesThatAreWrittenOff(t *testing.T) {
+func TestARaiseWaitsForTheZonesThatAreDeclaredDead(t *testing.T) {
 	b := newRig(t)
 	b.commit(put("a", "x"))
 	b.apply(&pb.Command{Request: b.newID(), Op: &pb.Command_Configure{Configure: &varvepb.Settings{Protection: new(block.Erasure)}}})
@@ -44,7 +44,7 @@ func TestARaiseWaitsForTheZonesThatAreWrittenOff(t *testing.T) {
 		}
 		return b.ask(&pb.Query{Op: &pb.Query_Survey{Survey: &pb.Survey{MostBytes: 1 << 20, Weak: &pb.PackOffset{}}}})
 	}
-	if answer := surveyWith(&pb.Store{Down: true, WrittenOff: true}); answer.Error.GetCode() != errs.Unavailable {
+	if answer := surveyWith(&pb.Store{Down: true, DeclaredDead: true}); answer.Error.GetCode() != errs.Unavailable {
 		t.Fatalf("a pass could end while the block has three copies: %v", answer)
 	}
 	if answer := surveyWith(&pb.Store{}); len(answer.Places) != 1 {
@@ -63,7 +63,7 @@ func TestARaiseWaitsAlsoForAWeakPackThatLiesBehindThePass(t *testing.T) {
 	b.commit(change)
 	b.apply(&pb.Command{Request: b.newID(), Op: &pb.Command_Configure{Configure: &varvepb.Settings{Protection: new(block.Erasure)}}})
 	for _, node := range []uint32{3, 4, 7, 8, 11, 12} {
-		b.news(node, writeOff)
+		b.news(node, declareDead)
 	}
 	old, began := b.packOf("a"), b.machine.header.RaisedIndex
 	b.lease = early

@@ -34,8 +34,8 @@ func (q query) listReferences(asked *pb.ListReferences) *pb.References {
 	}
 	page := q.packsOfFiles(asked)
 	page.Head = q.header.Head
-	if asked.GetFallbacksOf() != nil {
-		page.Fallbacks = blocks.FallbacksOf(q.rows, asked.FallbacksOf)
+	if asked.GetPreviousCopiesOf() != nil {
+		page.PreviousCopies = blocks.PreviousCopiesOf(q.rows, asked.PreviousCopiesOf)
 	}
 	if page.More {
 		page.PagesOfAll = blocks.CountPages(q.rows, q.header)
@@ -54,16 +54,16 @@ func (q query) packsOfFiles(asked *pb.ListReferences) *pb.References {
 		page.addChanges(base, asked.GetChanges())
 		return page.References
 	}
-	fate, _ := readFate(q.rows, q.header, asked.Transaction)
+	outcome, _ := readTransactionOutcome(q.rows, q.header, asked.Transaction)
 	lease := &pb.Lease{}
-	if fate.GetLease() == 0 || !q.rows.Get(schema.NumberKey(schema.Leases, fate.Lease), lease) {
+	if outcome.GetLease() == 0 || !q.rows.Get(schema.NumberKey(schema.Leases, outcome.Lease), lease) {
 		page.Unresolved = asked.Of == pb.ListReferences_OF_CHANGES && names.IsName(asked.Transaction)
 		return page.References
 	}
 	page.Written = LastWritten(lease)
 	switch t := lease.Transaction; {
 	case t.GetCommit() != nil && bytes.Equal(t.Commit.RequestId.GetNonce(), asked.Request.GetNonce()):
-	case asked.Of == pb.ListReferences_OF_CHANGES && t.GetKind() == pb.Transaction_KIND_SPILL:
+	case asked.Of == pb.ListReferences_OF_CHANGES && t.GetKind() == pb.Transaction_KIND_IMPLICIT:
 		page.addChanges(base, asked.Changes)
 	case asked.Of == pb.ListReferences_OF_CHANGES:
 		page.addChanges(tree.Of(q.rows, q.header, lease), asked.Changes)

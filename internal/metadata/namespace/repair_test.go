@@ -25,7 +25,7 @@ func (b *rig) news(node uint32, change func(*pb.Store)) {
 	b.apply(&pb.Command{Op: &pb.Command_TellStores{TellStores: &pb.TellStores{Since: b.epoch - 1, Epoch: b.epoch, Stores: []*pb.Store{store}}}})
 }
 
-func writeOff(s *pb.Store) { s.Down, s.WrittenOff = true, true }
+func declareDead(s *pb.Store) { s.Down, s.DeclaredDead = true, true }
 
 func (b *rig) inspect() *pb.Inspection {
 	return b.ask(&pb.Query{Op: &pb.Query_Inspect{Inspect: &pb.Inspect{MostRank: blocks.RankShare, Limit: blocks.MaxReplacements}}}).Inspection
@@ -71,7 +71,7 @@ func TestOneShardWaitsForItsNodeAndTwoDoNot(t *testing.T) {
 	b.wantNeeds("0 wait, [1 4] at 1")
 	b.tell(5, 1, false)
 	b.wantNeeds("1 wait")
-	b.news(2, writeOff)
+	b.news(2, declareDead)
 	b.wantNeeds("0 wait, [1] at 2")
 	b.tell(2, 1, false)
 	b.wantNeeds("0 wait")
@@ -130,7 +130,7 @@ func TestAReplacementMustSuitTheShardsThatStay(t *testing.T) {
 func TestDrainingAndCrowdingAreNeedsOfWholePacks(t *testing.T) {
 	b := newRig(t)
 	for _, node := range []uint32{10, 11, 12, 7, 8} {
-		b.news(node, writeOff)
+		b.news(node, declareDead)
 	}
 	for _, node := range []uint32{13, 17} {
 		b.news(node, func(*pb.Store) {})

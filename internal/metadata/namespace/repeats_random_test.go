@@ -13,15 +13,15 @@ import (
 
 // rivalAttempt is a copy of a/ to a folder, under a key that copies to other folders use too.
 type rivalAttempt struct {
-	spilled
+	implicitCommit
 	key, folder string
 }
 
 func (b *rig) sendRival(key, folder string) rivalAttempt {
-	ref := b.beginAs(pb.Transaction_KIND_SPILL)
+	ref := b.beginAs(pb.Transaction_KIND_IMPLICIT)
 	b.apply(&pb.Command{Request: b.newID(), Op: &pb.Command_Commit{Commit: &pb.Commit{Transaction: ref, Changes: []*pb.Change{wholeFolder(cp("a/", folder, false))}}}})
 	commit := &pb.CommitTransaction{Transaction: ref, AskAgain: true, Unread: true, Options: &varvepb.CommitOptions{IdempotencyKey: key}}
-	s := spilled{b, &pb.Command{Request: b.newID(), Op: &pb.Command_CommitTransaction{CommitTransaction: commit}}}
+	s := implicitCommit{b, &pb.Command{Request: b.newID(), Op: &pb.Command_CommitTransaction{CommitTransaction: commit}}}
 	b.apply(s.commit)
 	return rivalAttempt{s, key, folder}
 }
@@ -44,7 +44,7 @@ func TestRepeatsApplyOnceAndAllGetAnswersWhateverBefallsThem(t *testing.T) {
 			for range 20 + random.IntN(200) {
 				b.machine.pieceWork = 100 // A restart forgets it.
 				rows := b.db.View(b.group)
-				open := Questions(rows)
+				open := VerifyRequests(rows)
 				switch rows.Close(); {
 				case len(attempts) == 0 || random.IntN(10) == 0:
 					key := fmt.Sprint(random.IntN(3))
@@ -56,11 +56,11 @@ func TestRepeatsApplyOnceAndAllGetAnswersWhateverBefallsThem(t *testing.T) {
 					b.restart()
 				case len(open) > 0 && random.IntN(2) == 0:
 					q := open[random.IntN(len(open))]
-					vouch := &pb.Vouch{Lease: q.Lease, AskedIndex: q.AskedIndex}
+					verification := &pb.Verification{Lease: q.Lease, AskedIndex: q.AskedIndex}
 					if random.IntN(4) == 0 {
-						vouch.Unconfirmed = errs.New(errs.Unavailable, "the stores are silent")
+						verification.Unconfirmed = errs.New(errs.Unavailable, "the stores are silent")
 					}
-					b.applyHalved(&pb.Command{Op: &pb.Command_Vouch{Vouch: vouch}}, random.Uint32N(MaxHalvings+1))
+					b.applyHalved(&pb.Command{Op: &pb.Command_Verification{Verification: verification}}, random.Uint32N(MaxHalvings+1))
 				default:
 					b.applyHalved(advancing(), random.Uint32N(MaxHalvings+1))
 				}

@@ -18,12 +18,12 @@ func newRigWithAFolder(t *testing.T) *rig {
 }
 
 // attemptCopy sends the folder's copy as a gateway does, under a key or a call's name.
-func (b *rig) attemptCopy(key, call string) spilled {
-	ref := b.beginAs(pb.Transaction_KIND_SPILL)
+func (b *rig) attemptCopy(key, call string) implicitCommit {
+	ref := b.beginAs(pb.Transaction_KIND_IMPLICIT)
 	piece := &pb.Commit{Transaction: ref, Changes: []*pb.Change{wholeFolder(cp("a/", "b/", false))}, Call: []byte(call)}
 	b.wantVersion(b.apply(&pb.Command{Request: b.newID(), Op: &pb.Command_Commit{Commit: piece}}), 0)
 	commit := &pb.CommitTransaction{Transaction: ref, AskAgain: true, Unread: true, Options: &varvepb.CommitOptions{IdempotencyKey: key}}
-	s := spilled{b, &pb.Command{Request: b.newID(), Op: &pb.Command_CommitTransaction{CommitTransaction: commit}}}
+	s := implicitCommit{b, &pb.Command{Request: b.newID(), Op: &pb.Command_CommitTransaction{CommitTransaction: commit}}}
 	b.wantCode(b.apply(s.commit).Error, errs.Unknown)
 	return s
 }
@@ -32,10 +32,10 @@ func (b *rig) attemptCopy(key, call string) spilled {
 func (b *rig) leadToRest(refusal *errs.Error) (entries int) {
 	for ; b.machine.Progress().Urgent || b.machine.Progress().Asking; entries++ {
 		rows := b.db.View(b.group)
-		open := Questions(rows)
+		open := VerifyRequests(rows)
 		switch rows.Close(); {
 		case len(open) > 0:
-			b.apply(&pb.Command{Op: &pb.Command_Vouch{Vouch: &pb.Vouch{Lease: open[0].Lease, AskedIndex: open[0].AskedIndex, Unconfirmed: refusal}}})
+			b.apply(&pb.Command{Op: &pb.Command_Verification{Verification: &pb.Verification{Lease: open[0].Lease, AskedIndex: open[0].AskedIndex, Unconfirmed: refusal}}})
 			refusal = nil
 		case b.machine.Progress().Urgent:
 			b.apply(advancing())
@@ -53,7 +53,7 @@ func TestRepeatsOfALargeCommitAddNoWorkToIt(t *testing.T) {
 			b.attemptCopy(by.key, by.call)
 			alone := b.leadToRest(nil)
 			b = newRigWithAFolder(t)
-			var attempts []spilled
+			var attempts []implicitCommit
 			for range 10 {
 				attempts = append(attempts, b.attemptCopy(by.key, by.call))
 			}
@@ -87,7 +87,7 @@ func TestPiecesAreAsSmallAsTheirEntriesAsk(t *testing.T) {
 		b := newRig(t)
 		b.reserve(&pb.Reserve{Lease: b.lease, NeedBytes: 1 << 30})
 		b.commit(thousandPuts("a/", "first")...)
-		s := b.spill(wholeFolder(cp("a/", "b/", false)))
+		s := b.implicit(wholeFolder(cp("a/", "b/", false)))
 		for b.machine.Progress().Urgent {
 			b.applyHalved(advancing(), halvings)
 			work = max(work, b.work)

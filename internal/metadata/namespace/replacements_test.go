@@ -12,7 +12,7 @@ import (
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
-// This is why a replacement needs no fallback. Any shards may be replaced, sound or not, and the stores that fail do so at any
+// This is why a replacement needs no previous copy. Any shards may be replaced, sound or not, and the stores that fail do so at any
 // time, unreported, also between a receipt and its entry. What a replacement has dropped is erased at once.
 func TestReplacementsLoseNoPackUnlessMoreStoresFailThanItsParity(t *testing.T) {
 	db, group := openTables(t), uint64(0)

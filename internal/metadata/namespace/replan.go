@@ -18,9 +18,9 @@ import (
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
-// A spill has no base as far as its sender knows, so it must do to the newest version just what a small commit would.
+// An implicit transaction has no base as far as its sender knows, so it must do to the newest version just what a small commit would.
 // It is planned at the version where it began. A path that it read and that has changed since is stale, and the changes that
-// read it are planned again for that one path. The spill gets its version in an entry that finds no path stale.
+// read it are planned again for that one path. The implicit transaction gets its version in an entry that finds no path stale.
 
 const (
 	// staleAtOnce is about how many paths one entry can plan again. The check finds no more at a time.
@@ -29,11 +29,11 @@ const (
 	maxStale = 4 * staleAtOnce
 )
 
-// nameChanges gives an ID to each change of a spill that reads the newest version. IDs sort by what is read.
+// nameChanges gives an ID to each change of an implicit transaction that reads the newest version. IDs sort by what is read.
 func (s step) nameChanges(t *pb.Transaction, changes []*pb.Change) {
 	for i, c := range changes {
 		c.Id = nil
-		if t.Kind == pb.Transaction_KIND_SPILL && c.Change.GetPut() == nil && c.Change.GetCopy().GetFromRef() == "" {
+		if t.Kind == pb.Transaction_KIND_IMPLICIT && c.Change.GetPut() == nil && c.Change.GetCopy().GetFromRef() == "" {
 			c.Id = binary.BigEndian.AppendUint64(append([]byte(sourcePath(c.Change)), 0), s.Index)
 			c.Id = binary.BigEndian.AppendUint16(c.Id, uint16(i))
 		}
@@ -50,8 +50,8 @@ func markStale(l *pb.StagedCommit, path string) {
 	}
 }
 
-// holdsUp reports whether a commit to some paths must wait, since it would make them stale faster than a spill can
-// plan them again. Else a busy folder could keep the spill from ever catching up.
+// holdsUp reports whether a commit to some paths must wait, since it would make them stale faster than an implicit transaction can
+// plan them again. Else a busy folder could keep it from ever catching up.
 func (s step) holdsUp(paths iter.Seq[string]) bool {
 	l := s.Header.StagedCommit
 	if l.GetStaleLimit() == 0 && len(l.GetStale()) < maxStale && !s.holding() {
@@ -127,7 +127,7 @@ func (s step) replanPath(lease *pb.Lease, l *pb.StagedCommit, b apply.Budget) (d
 	return true
 }
 
-// changesReading yields a spill's changes that read a path, in the order of their IDs, and after the given one.
+// changesReading yields an implicit transaction's changes that read a path, in the order of their IDs, and after the given one.
 func (s step) changesReading(lease uint64, path string, after []byte) iter.Seq[*pb.Change] {
 	return func(yield func(*pb.Change) bool) {
 		for claim := range claimsOver(s.Rows, lease, path) {
@@ -170,13 +170,13 @@ func (s step) replanChange(lease *pb.Lease, c *pb.Change, path string) error {
 			return err
 		}
 		if unasked {
-			noteOvertaken(l)
+			noteSourceChanged(l)
 		}
 	}
 	return s.intend(lease, p)
 }
 
-// wrote reports whether a change has a file among a spill's intents at a path.
+// wrote reports whether a change has a file among an implicit transaction's intents at a path.
 func (s step) wrote(lease uint64, changeID []byte, path string) bool {
 	intent := intentAt(s.Rows, lease, path)
 	return intent.GetFile() != nil && bytes.Equal(intent.ChangeId, changeID)

@@ -10,24 +10,24 @@ import (
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
-// spilled is a large commit that waits for Advances.
-type spilled struct {
+// implicitCommit is a large commit that waits for Advances.
+type implicitCommit struct {
 	*rig
 	commit *pb.Command
 }
 
-// spill stages changes as a gateway would, and commits them.
-func (b *rig) spill(changes ...*pb.Change) spilled {
-	ref := b.apply(&pb.Command{Op: &pb.Command_Begin{Begin: &pb.Begin{Kind: pb.Transaction_KIND_SPILL, LifeMs: 1000, ExactConditions: true}}}).Outcome.Transaction
+// implicit stages changes as a gateway would, and commits them.
+func (b *rig) implicit(changes ...*pb.Change) implicitCommit {
+	ref := b.apply(&pb.Command{Op: &pb.Command_Begin{Begin: &pb.Begin{Kind: pb.Transaction_KIND_IMPLICIT, LifeMs: 1000, ExactConditions: true}}}).Outcome.Transaction
 	for piece := range slices.Chunk(changes, schema.MaxPieceChanges) {
 		b.wantVersion(b.apply(&pb.Command{Request: b.newID(), Op: &pb.Command_Commit{Commit: &pb.Commit{Transaction: ref, Changes: piece}}}), 0)
 	}
-	s := spilled{b, &pb.Command{Request: b.newID(), Op: &pb.Command_CommitTransaction{CommitTransaction: &pb.CommitTransaction{Transaction: ref}}}}
+	s := implicitCommit{b, &pb.Command{Request: b.newID(), Op: &pb.Command_CommitTransaction{CommitTransaction: &pb.CommitTransaction{Transaction: ref}}}}
 	b.wantCode(b.apply(s.commit).Error, errs.Unknown)
 	return s
 }
 
-func (s spilled) advance() {
+func (s implicitCommit) advance() {
 	s.t.Helper()
 	if s.apply(&pb.Command{Op: &pb.Command_Advance{Advance: &pb.Advance{}}}); s.work > 2*piecesPerEntry*pieceWork {
 		s.t.Fatalf("one entry did %d of work", s.work)
@@ -36,7 +36,7 @@ func (s spilled) advance() {
 }
 
 // finish calls `between` before each piece of the work, and returns the commit's answer.
-func (s spilled) finish(between func(round int)) *pb.Result {
+func (s implicitCommit) finish(between func(round int)) *pb.Result {
 	s.t.Helper()
 	for round := range 500 {
 		between(round)
@@ -65,7 +65,7 @@ func TestALargeCommitHoldsUpOnlyThoseWhoOutrunIt(t *testing.T) {
 	b, held := newRig(t), 0
 	b.reserve(&pb.Reserve{Lease: b.lease, NeedBytes: 1 << 30})
 	b.commit(thousandPuts("a/", "first")...)
-	result := b.spill(wholeFolder(cp("a/", "b/", false))).finish(func(round int) {
+	result := b.implicit(wholeFolder(cp("a/", "b/", false))).finish(func(round int) {
 		content := fmt.Sprint(round)
 		for _, changes := range [][]*pb.Change{{put("a/small", content)}, thousandPuts("elsewhere/", content), {put("b/0", content)}} {
 			b.wantCode(b.commit(changes...).Error, "")
@@ -96,7 +96,7 @@ func TestThousandsOfCopiesOfAFileThatKeepsChangingAreAllOfItsLastVersion(t *test
 	}
 	rewrite(others...)
 	// The others are planned again first, which makes room for "hot" to change when only some of its copies are done.
-	result := b.spill(copies...).finish(func(int) {
+	result := b.implicit(copies...).finish(func(int) {
 		if halfDone := len(b.machine.header.StagedCommit.GetReplannedTo()) > 0; !rewrite(others...) && rewrite() && halfDone {
 			admitted++
 		}
@@ -119,7 +119,7 @@ func TestAConditionCoversAFileThatJoinsALargeCopyAfterItsCheck(t *testing.T) {
 		b.commit(thousandPuts(fmt.Sprint("a/", i, "/"), "first")...)
 	}
 	b.commit(put("b/ late", "taken"))
-	result := b.spill(ifVersion(0, wholeFolder(cp("a/", "b/", false)))).finish(func(int) {
+	result := b.implicit(ifVersion(0, wholeFolder(cp("a/", "b/", false)))).finish(func(int) {
 		if l := b.machine.header.StagedCommit; l != nil && checked(l, "b/ late") {
 			joined = b.commit(put("a/ late", "new")).Error == nil
 		}
@@ -133,7 +133,7 @@ func TestAConditionCoversAFileThatJoinsALargeCopyAfterItsCheck(t *testing.T) {
 // Its client knows of no transaction, and would take not_found for news of its paths.
 func TestALargeCommitWhosePiecesHaveExpiredIsUnavailable(t *testing.T) {
 	b := newRig(t)
-	ref := b.apply(&pb.Command{Op: &pb.Command_Begin{Begin: &pb.Begin{Kind: pb.Transaction_KIND_SPILL, LifeMs: 1000}}}).Outcome.Transaction
+	ref := b.apply(&pb.Command{Op: &pb.Command_Begin{Begin: &pb.Begin{Kind: pb.Transaction_KIND_IMPLICIT, LifeMs: 1000}}}).Outcome.Transaction
 	b.nowMs += 2000
 	result := b.apply(&pb.Command{Request: b.newID(), Op: &pb.Command_CommitTransaction{CommitTransaction: &pb.CommitTransaction{Transaction: ref}}})
 	if e := result.Error; e.GetCode() != errs.Unavailable || !e.Settled {

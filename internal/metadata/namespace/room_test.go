@@ -31,8 +31,8 @@ func (b *rig) outcomeAsRoomEnds(command *pb.Command) *pb.Result {
 	return b.applyShortOfRoom(command)
 }
 
-func (b *rig) spillOne(change *pb.Change) *pb.Command {
-	ref := b.apply(&pb.Command{Op: &pb.Command_Begin{Begin: &pb.Begin{Kind: pb.Transaction_KIND_SPILL, LifeMs: 60_000}}}).Outcome.Transaction
+func (b *rig) stageOneImplicitly(change *pb.Change) *pb.Command {
+	ref := b.apply(&pb.Command{Op: &pb.Command_Begin{Begin: &pb.Begin{Kind: pb.Transaction_KIND_IMPLICIT, LifeMs: 60_000}}}).Outcome.Transaction
 	b.wantVersion(b.apply(b.awaitedWrite(ref, change)), 0)
 	return b.committing(ref)
 }
@@ -40,11 +40,11 @@ func (b *rig) spillOne(change *pb.Change) *pb.Command {
 func TestLargeWorkThatWasAdmittedIsRefusedOnceRoomIsShortUnlessItDeletes(t *testing.T) {
 	overLargeFolder(t, lastFile, func(b *rig, ref string) {
 		b.wantCode(b.outcomeAsRoomEnds(b.awaitedWrite(ref, folderCopy("e/", false))).Error, errs.Full)
-		b.wantCode(b.outcomeAsRoomEnds(b.spillOne(folderCopy("e/", true))).Error, errs.Full)
+		b.wantCode(b.outcomeAsRoomEnds(b.stageOneImplicitly(folderCopy("e/", true))).Error, errs.Full)
 		b.wantVersion(b.outcome(b.awaitedWrite(ref, folderCopy("e/", false))), 0)
 		b.wantCode(b.outcomeAsRoomEnds(b.committing(ref)).Error, errs.Full)
 		deletion := &varvepb.Change{Path: "d/", Recursive: true, Op: &varvepb.Change_Delete{Delete: &varvepb.Delete{}}}
-		b.wantVersion(b.outcomeAsRoomEnds(b.spillOne(&pb.Change{Change: deletion})), 2)
+		b.wantVersion(b.outcomeAsRoomEnds(b.stageOneImplicitly(&pb.Change{Change: deletion})), 2)
 		b.wantVersion(b.outcome(b.committing(ref)), 3)
 	})
 }
@@ -68,7 +68,7 @@ func TestAJobThatRunsShortOfRoomIsAnsweredAndHoldsUpNoDeletion(t *testing.T) {
 			b.t.Fatalf("its last file gives %v, and %d bytes are kept", found.Error, b.machine.OwedBytes())
 		}
 		deletion := &varvepb.Change{Path: "d/", Recursive: true, Op: &varvepb.Change_Delete{Delete: &varvepb.Delete{}}}
-		b.wantVersion(b.outcomeAsRoomEnds(b.spillOne(&pb.Change{Change: deletion})), 2)
+		b.wantVersion(b.outcomeAsRoomEnds(b.stageOneImplicitly(&pb.Change{Change: deletion})), 2)
 		b.wantVersion(b.outcome(b.committing(ref)), 3)
 	})
 }
@@ -88,7 +88,7 @@ func TestAJobThatLevelOneHasTriedPausesUnharmedAndHoldsUpNoDeletion(t *testing.T
 			written, commit := intents(), b.committing(ref)
 			b.wantInProgress(b.outcomeAsRoomEnds(commit))
 			deletion := &varvepb.Change{Path: "d/", Recursive: true, Op: &varvepb.Change_Delete{Delete: &varvepb.Delete{}}}
-			b.wantVersion(b.outcomeAsRoomEnds(b.spillOne(&pb.Change{Change: deletion})), 2)
+			b.wantVersion(b.outcomeAsRoomEnds(b.stageOneImplicitly(&pb.Change{Change: deletion})), 2)
 			if intents() != written || !b.machine.Progress().Paused {
 				b.t.Fatalf("with no room, the job has gone from %d paths to %d", written, intents())
 			}

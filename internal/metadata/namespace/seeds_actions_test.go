@@ -40,9 +40,9 @@ func (s *sim) act() {
 		{2, s.snapshotSome}, {1, s.configure}, {3, s.passSomeTime}, {2, s.endSomeLease}, {2, s.changeSomeNode}, {2, s.rewriteSome},
 		{3, s.deliverLate}, {1, s.settleSome}, {2, s.askSomeVerdicts}, {2, s.eraseSome}, {1, s.settleDown},
 		{2, s.transactSome}, {2, s.raceStagedCommit}, {1, s.comeAndGo}, {1, s.writeFolder}, {1, s.offerPacksAgain},
-		{1, s.raceSpill}, {1, s.crowdSpill}, {1, s.runAgain}, {1, s.fillJobs}, {1, s.passDays}, {1, s.mendSlowly},
+		{1, s.raceImplicit}, {1, s.crowdImplicit}, {1, s.runAgain}, {1, s.fillJobs}, {1, s.passDays}, {1, s.mendSlowly},
 		{1, s.branchSome}, {2, s.contestSome}, {5, s.batchSome}, {3, s.repairSome}, {2, s.reportSome}, {2, s.recodeSome},
-		{2, s.relieveSome},
+		{2, s.releaseSomeCopies},
 	} {
 		for range a.weight * oneOf(s, 0, 1, 1, 1, 2, 4) {
 			actions = append(actions, a.do)
@@ -50,10 +50,10 @@ func (s *sim) act() {
 	}
 	actions = append(actions, s.commitSome, s.advanceSome)
 	if s.newer != nil {
-		actions = append(actions, s.overtakeSome, s.overtakeSome, s.overtakeSome, s.repeatSome)
+		actions = append(actions, s.changeSomeSource, s.changeSomeSource, s.changeSomeSource, s.repeatSome)
 	}
 	if s.watches() {
-		actions = append(actions, s.slideSpill, s.slideSpill, s.slideSpill, s.askAboutVersion, s.askAboutVersion)
+		actions = append(actions, s.slideImplicit, s.slideImplicit, s.slideImplicit, s.askAboutVersion, s.askAboutVersion)
 	}
 	for range 40 + s.IntN(160) {
 		oneOf(s, actions...)()
@@ -236,7 +236,7 @@ func (s *sim) uploadFor(changes []*pb.Change) *pb.Commit {
 	return commit
 }
 
-// publish sends a commit as a gateway would: again with new packs after a refusal, and as a spill if it is too large.
+// publish sends a commit as a gateway would: again with new packs after a refusal, and as an implicit transaction if it is too large.
 func (s *sim) publish(commit *pb.Commit) {
 	id := s.newID()
 	result := s.send(&pb.Command{Request: id, Op: &pb.Command_Commit{Commit: commit}})
@@ -247,14 +247,14 @@ func (s *sim) publish(commit *pb.Commit) {
 		}
 		result = s.send(&pb.Command{Request: id, Op: &pb.Command_Commit{Commit: commit}})
 	}
-	if result.GetOvertaken() {
+	if result.GetSourceChanged() {
 		commit = commit.CloneVT()
 		commit.AskedHead, commit.AskedStamp = nil, nil
 		result = s.send(&pb.Command{Request: id, Op: &pb.Command_Commit{Commit: commit}})
 	}
 	if result.GetTooLarge() && len(s.open) < maxOpenInSim {
 		piece := commit.CloneVT()
-		piece.Options, piece.Transaction = nil, s.deliver(s.beginning(pb.Transaction_KIND_SPILL)).Outcome.Transaction
+		piece.Options, piece.Transaction = nil, s.deliver(s.beginning(pb.Transaction_KIND_IMPLICIT)).Outcome.Transaction
 		s.publish(piece)
 		s.send(&pb.Command{Request: id, Op: &pb.Command_CommitTransaction{
 			CommitTransaction: &pb.CommitTransaction{Transaction: piece.Transaction, Options: commit.Options},
@@ -267,7 +267,7 @@ func (s *sim) commitSome() { s.write("", s.drawChanges(s.history[s.newest()].fil
 
 func (s *sim) beginning(kind pb.Transaction_Kind) *pb.Command {
 	begin := &pb.Begin{Kind: kind, LifeMs: oneOf[uint64](s, 1000, 60_000, 3600_000, 3600_000, 30*dayMs), Author: oneOf(s, "", "bo"), Salt: s.Uint64()}
-	begin.ExactConditions = kind == pb.Transaction_KIND_SPILL && s.index()%4 != 0 // The rest are as in an older log.
+	begin.ExactConditions = kind == pb.Transaction_KIND_IMPLICIT && s.index()%4 != 0 // The rest are as in an older log.
 	if kind == pb.Transaction_KIND_READ_ONLY {
 		begin.Ref = s.drawRef()
 	}
@@ -281,7 +281,7 @@ func (s *sim) beginning(kind pb.Transaction_Kind) *pb.Command {
 func (s *sim) beginSome() {
 	if len(s.open) < maxOpenInSim {
 		s.send(s.beginning(oneOf(s, pb.Transaction_KIND_LONG, pb.Transaction_KIND_LONG, pb.Transaction_KIND_LONG,
-			pb.Transaction_KIND_SPILL, pb.Transaction_KIND_SPILL, pb.Transaction_KIND_READ_ONLY)))
+			pb.Transaction_KIND_IMPLICIT, pb.Transaction_KIND_IMPLICIT, pb.Transaction_KIND_READ_ONLY)))
 	}
 }
 

@@ -102,7 +102,7 @@ func (s *sim) noteRemovedArrays(t *modelTxn, changes []*pb.Change, written edits
 			from := c.Change.GetCopy()
 			return c.Change.Recursive && (from == nil && covers(c.Change.Path, p) || from.GetMove() && covers(from.From, p))
 		}
-		if !t.isSpill() && describesArray(p) && e.file == nil && s.seenBy(t)[p] != nil && !t.hasClaimed(folderWith(p)) && !slices.ContainsFunc(changes, withFolder) {
+		if !t.isImplicit() && describesArray(p) && e.file == nil && s.seenBy(t)[p] != nil && !t.hasClaimed(folderWith(p)) && !slices.ContainsFunc(changes, withFolder) {
 			t.claims = append(t.claims, p)
 		}
 	}
@@ -112,7 +112,7 @@ func (s *sim) noteRemovedArrays(t *modelTxn, changes []*pb.Change, written edits
 func (s *sim) observeArrays(t *modelTxn) {
 	for p := range t.edits {
 		claim := &pb.Claim{}
-		if !t.isSpill() && describesArray(p) && !slices.Contains(t.claims, p) && s.batch.Get(schema.NumberTextKey(schema.Claims, t.lease, p), claim) && !claim.Shallow {
+		if !t.isImplicit() && describesArray(p) && !slices.Contains(t.claims, p) && s.batch.Get(schema.NumberTextKey(schema.Claims, t.lease, p), claim) && !claim.Shallow {
 			t.claims, s.reached["array guarded"] = append(t.claims, p), true
 		}
 	}

@@ -186,33 +186,33 @@ func (s *sim) rewriteSome() {
 	}
 }
 
-// relieving is nil if there are no fallbacks. Until they end, their shards must be on the disks.
-func (s *sim) relieving(mostBytes uint64) *pb.Command {
-	r, relieve := s.read(), &pb.Relieve{}
+// releasingCopies is nil if there are no previous copies. Until they end, their shards must be on the disks.
+func (s *sim) releasingCopies(mostBytes uint64) *pb.Command {
+	r, releaseCopies := s.read(), &pb.ReleaseCopies{}
 	defer r.rows.Close()
-	for _, found := range r.ask(&pb.Query{Op: &pb.Query_Survey{Survey: &pb.Survey{Fallbacks: []byte{}, MostBytes: mostBytes, Brief: s.index()%4 == 0}}}, "").Fallbacks.Found {
+	for _, found := range r.ask(&pb.Query{Op: &pb.Query_Survey{Survey: &pb.Survey{PreviousCopies: []byte{}, MostBytes: mostBytes, Brief: s.index()%4 == 0}}}, "").PreviousCopies.Found {
 		for _, place := range found.Places {
 			// At level 0 a pack that has been repaired has a row for each ID in its shards' names, and the others may have ended.
 			own := place.CloneVT()
 			own.Pack.Shards = slices.DeleteFunc(own.Pack.Shards, func(shard *blockpb.Shard) bool {
-				return len(found.Key) == blocks.FallbackKeyBytes && !bytes.HasPrefix(found.Key, schema.IDKey(schema.Fallbacks, cmp.Or(shard.Replacement, own.Pack.Id)))
+				return len(found.Key) == blocks.PreviousCopyKeyBytes && !bytes.HasPrefix(found.Key, schema.IDKey(schema.PreviousCopies, cmp.Or(shard.Replacement, own.Pack.Id)))
 			})
 			s.checkOnDisks(own)
 			s.reachIf(slices.ContainsFunc(place.Pack.Shards, func(shard *blockpb.Shard) bool { return shard.Replacement != nil }), "fallback was repaired")
 		}
-		relieve.Keys = append(relieve.Keys, found.Key)
+		releaseCopies.Keys = append(releaseCopies.Keys, found.Key)
 	}
-	if len(relieve.Keys) == 0 {
+	if len(releaseCopies.Keys) == 0 {
 		return nil
 	}
-	return &pb.Command{Op: &pb.Command_Relieve{Relieve: relieve}}
+	return &pb.Command{Op: &pb.Command_ReleaseCopies{ReleaseCopies: releaseCopies}}
 }
 
-func (s *sim) relieveSome() {
-	if relieve := s.relieving(oneOf[uint64](s, 1, 1<<20)); relieve != nil {
-		before := s.machine.header.Fallbacks
-		s.send(relieve)
-		s.reachIf(s.machine.header.Fallbacks < before, "fallback ended")
+func (s *sim) releaseSomeCopies() {
+	if releaseCopies := s.releasingCopies(oneOf[uint64](s, 1, 1<<20)); releaseCopies != nil {
+		before := s.machine.header.PreviousCopies
+		s.send(releaseCopies)
+		s.reachIf(s.machine.header.PreviousCopies < before, "fallback ended")
 	}
 }
 
@@ -340,7 +340,7 @@ func (s *sim) settleDown() {
 			breakf("the work never ends: %v", s.machine.header)
 		}
 		if p.Mending && s.oneIn(4) {
-			s.nowMs += mendPatienceMs + 1
+			s.nowMs += mendTimeoutMs + 1
 		} else if p.Mending {
 			s.rewriteSome()
 		}
@@ -360,13 +360,13 @@ func (s *sim) checkOnlyNeededBlocks() {
 			breakf("nothing is due, and %s still waits", t.ref)
 		}
 		if len(t.faults) > 0 {
-			return // A spill that has failed keeps some part of its writes.
+			return // An implicit transaction that has failed keeps some part of its writes.
 		}
 		for hash := range t.held {
 			needed[hash] = true
 		}
 	}
-	for _, in := range append(s.sights(), s.spillSights()...) {
+	for _, in := range append(s.sights(), s.implicitSights()...) {
 		for path, file := range in.files {
 			for _, b := range file.blocks {
 				needed[string(b.Sha256)] = true
@@ -395,7 +395,7 @@ func (s *sim) releaseAll() {
 	s.deliver(s.retaining(1, 0, 1))
 	s.nowMs += requests.OutcomeLifeMs + requests.FloorStepMs + 1
 	s.settleDown()
-	s.outliveFates()
+	s.outliveTransactionOutcomes()
 	for round := 0; s.machine.header.PackBytes > s.machine.header.StoredBytes; round++ {
 		swap := s.rewriting(&pb.Survey{MostBytes: 1 << 20}, false)
 		if swap == nil || round == maxRounds {
@@ -404,8 +404,8 @@ func (s *sim) releaseAll() {
 		s.deliver(swap)
 	}
 	s.mendAll()
-	for s.machine.header.Fallbacks > 0 {
-		s.deliver(s.relieving(1 << 20))
+	for s.machine.header.PreviousCopies > 0 {
+		s.deliver(s.releasingCopies(1 << 20))
 	}
 	for _, lease := range keysOf(s.gatewayLeases) {
 		s.deliver(&pb.Command{Op: &pb.Command_EndLease{EndLease: &pb.EndLease{Lease: lease}}})
@@ -420,7 +420,7 @@ func (s *sim) releaseAll() {
 }
 
 // checkNothingRemains counts the rows of every table. Beside the head, what stays for good is the names of
-// snapshots and branches, the fates of transactions that were open for over a day, and the outcomes of slow commits.
+// snapshots and branches, the outcomes of transactions that were open for over a day, and the outcomes of slow commits.
 func (s *sim) checkNothingRemains() {
 	s.checkAll()
 	head, references, shards := s.history[s.newest()], map[string]uint64{}, map[string]int{}
@@ -450,9 +450,9 @@ func (s *sim) checkNothingRemains() {
 		schema.SlowOutcomes: s.eachRow(schema.SlowOutcomes, nil), schema.Replacements: len(replacements), schema.Recodable: len(recodable),
 		schema.Layouts: len(layouts), schema.Members: len(shards),
 	}
-	want[schema.Fates] = s.eachRow(schema.Fates, func(row *tables.Cursor) {
-		fate := &pb.Fate{}
-		if row.Read(fate); fate.Version == 0 && fate.Error == nil {
+	want[schema.TransactionOutcomes] = s.eachRow(schema.TransactionOutcomes, func(row *tables.Cursor) {
+		outcome := &pb.TransactionOutcome{}
+		if row.Read(outcome); outcome.Version == 0 && outcome.Error == nil {
 			breakf("%s remains open", row.Key()[1:])
 		}
 		ref, _, _ := strings.Cut(string(row.Key()[1:]), "#")

@@ -18,8 +18,8 @@ import (
 func (s *sim) deliver(command *pb.Command) (result *pb.Result) {
 	if s.dress(command); command.Request != nil {
 		result = s.judgeRequest(command)
-		// A spill is offered once, whatever the answer.
-		if t := s.open[command.GetCommitTransaction().GetTransaction()]; t != nil && t.kind == pb.Transaction_KIND_SPILL && t.waiting == nil {
+		// An implicit transaction is offered once, whatever the answer.
+		if t := s.open[command.GetCommitTransaction().GetTransaction()]; t != nil && t.kind == pb.Transaction_KIND_IMPLICIT && t.waiting == nil {
 			s.finish(t, ending{})
 		}
 	} else {
@@ -62,7 +62,7 @@ func (s *sim) judgeRequest(command *pb.Command) *pb.Result {
 		result := s.judgeCommand(command)
 		if result.Error == nil || result.Error.Settled {
 			s.outcomes[string(id.Nonce)] = result
-		} else if len(result.Refusals) == 0 && !result.TooLarge && !result.Overtaken && !result.Error.InProgress && !result.Error.SendBytes {
+		} else if len(result.Refusals) == 0 && !result.TooLarge && !result.SourceChanged && !result.Error.InProgress && !result.Error.SendBytes {
 			breakf("%v is not settled", result)
 		}
 		return result
@@ -114,8 +114,8 @@ func (s *sim) judgeCommand(command *pb.Command) *pb.Result {
 				s.nodes[store.Node] = store
 			}
 		}
-	case *pb.Command_Vouch:
-		return s.judgeVouch(command)
+	case *pb.Command_Verification:
+		return s.judgeVerification(command)
 	case *pb.Command_Batch:
 		return s.judgeBatch(command)
 	case *pb.Command_Swap:
@@ -316,7 +316,7 @@ func (s *sim) judgeSwap(command *pb.Command) *pb.Result {
 	if s.turnedAway(gate, result) {
 		return result
 	}
-	s.renewPatience(awaited, swap.From...)
+	s.renewTimeout(awaited, swap.From...)
 	for i, b := range blocks {
 		// If the same entry has collected the block, reads will tell whether it was needed.
 		if got := s.packHolding(b).GetId(); !alike(got, want[b]) && (got != nil || !s.mayCollect) {

@@ -85,7 +85,7 @@ func (s *sim) runAgain() {
 	}
 }
 
-// saysForgotten reports whether the answer about an ended transaction is the code for a forgotten fate. It
+// saysForgotten reports whether the answer about an ended transaction is the code for a forgotten transaction outcome. It
 // may be from a day after the transaction began, and must be from then on.
 func (s *sim) saysForgotten(ref string, result *pb.Result, code string) bool {
 	forgotten := result.Error.GetCode() == code
@@ -110,8 +110,8 @@ func (s *sim) passDays() {
 	}
 }
 
-// outliveFates lets two days pass. The machine counts a day only when an entry tells it the time.
-func (s *sim) outliveFates() {
+// outliveTransactionOutcomes lets two days pass. The machine counts a day only when an entry tells it the time.
+func (s *sim) outliveTransactionOutcomes() {
 	for range 2 {
 		s.nowMs += dayMs
 		s.settleDown()

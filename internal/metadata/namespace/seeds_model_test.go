@@ -222,8 +222,8 @@ type planner struct {
 	tree   files
 	edits  edits
 	faults faults
-	// A spill's conditions on writes are about the head at its commit, not about the tree.
-	spill bool
+	// An implicit transaction's conditions on writes are about the head at its commit, not about the tree.
+	implicit bool
 	// In a long transaction, to delete an absent path is a write too.
 	long       bool
 	protection string
@@ -315,7 +315,7 @@ func (p planner) write(path string, file plainFile, condition *uint64) {
 	// A copy of a transaction's own file counts as its upload, since that is what it may be.
 	file.uploaded = file.uploaded || file.version == uncommitted
 	file.version, e.file = uncommitted, &file
-	if !p.spill {
+	if !p.implicit {
 		p.require(path, condition)
 	}
 	p.edits[path] = e

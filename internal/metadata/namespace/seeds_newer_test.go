@@ -16,7 +16,7 @@ import (
 )
 
 // These histories also draw the fields that entries of format 2.10 lack: leaders that change, halve their pieces and run short of
-// room; the stores' word, and writes that are overtaken on their way from it; sources such as ~1; and named calls.
+// room; verification, and writes whose source changes on their way from it; sources such as ~1; and named calls.
 // The other seeds draw none of this, so each of them stays the history that it has always been.
 func TestRandomHistoriesWithTheFieldsOfFormat3(t *testing.T) {
 	reached := runSeeds(t, func(s *sim) { s.newer = drawNewer(s) })
@@ -44,7 +44,8 @@ func TestRandomHistoriesWithJobsThatPauseForRoom(t *testing.T) {
 	}
 }
 
-// These also draw what entries of format 3.10 lack: spills that watch their refs and wait for their twins, and searches that remember their version.
+// These also draw what entries of format 3.10 lack: implicit transactions that watch their refs and wait for their twins, and searches
+// that remember their version.
 func TestRandomHistoriesWithTheFieldsOfFormat4(t *testing.T) {
 	reached := runSeeds(t, func(s *sim) {
 		s.newer = drawNewer(s)
@@ -57,8 +58,8 @@ func TestRandomHistoriesWithTheFieldsOfFormat4(t *testing.T) {
 	}
 }
 
-// In these every spill watches its copies, and so must publish no file about which the stores were not asked.
-func TestSeededSpillsThatWatchTheirCopies(t *testing.T) {
+// In these every implicit transaction watches its copies, and so must publish no file about which the stores were not asked.
+func TestSeededImplicitTransactionsThatWatchTheirCopies(t *testing.T) {
 	runSeeds(t, func(s *sim) {
 		s.newer = drawNewer(s)
 		s.newer.watches, s.newer.watchesCopies = true, true
@@ -94,8 +95,8 @@ type modelCall struct {
 
 // word is what the stores have been asked about a waiting commit, and have said.
 type word struct {
-	read, refused            bool
-	askedIndex, vouchedIndex uint64
+	read, refused             bool
+	askedIndex, verifiedIndex uint64
 	// putBack are the files that it would have put back when they were last asked.
 	putBack files
 }
@@ -139,7 +140,7 @@ func (s *sim) dress(command *pb.Command) {
 	switch op := command.Op.(type) {
 	case *pb.Command_Begin:
 		op.Begin.Holder = oneOf(s, "", "ada", "bo")
-		if n.watches && op.Begin.Kind == pb.Transaction_KIND_SPILL {
+		if n.watches && op.Begin.Kind == pb.Transaction_KIND_IMPLICIT {
 			op.Begin.ExactConditions, op.Begin.WatchesSources, op.Begin.WaitsForTwins = true, true, true
 		}
 	case *pb.Command_DeleteSnapshot:
@@ -151,7 +152,7 @@ func (s *sim) dress(command *pb.Command) {
 		// Only a waiter can be told that its job has found no room.
 		commit := op.Commit
 		commit.Awaited = commit.Transaction != "" && !(n.untried && s.open[commit.Transaction].isPlain())
-		if n.watchesCopies && s.open[commit.Transaction].isSpill() {
+		if n.watchesCopies && s.open[commit.Transaction].isImplicit() {
 			commit.CopiesHead = new(s.newest())
 		}
 		if commit.Transaction == "" && !slices.ContainsFunc(commit.Changes, recursive) && len(commit.Call) == 0 && s.oneIn(3) {
@@ -226,9 +227,9 @@ func wantRead(putBack, read files) {
 	}
 }
 
-// turnedBack reports whether a write has been overtaken, which takes another that came after its question.
+// turnedBack reports whether a write's source has changed, which takes another that came after its verification.
 func (s *sim) turnedBack(commit *pb.Commit, result *pb.Result) bool {
-	if !result.Overtaken {
+	if !result.SourceChanged {
 		return false
 	}
 	t := s.open[commit.Transaction]
@@ -244,7 +245,7 @@ func (s *sim) turnedBack(commit *pb.Commit, result *pb.Result) bool {
 // checkAsked is for a write that is taken, before the model has it.
 func (s *sim) checkAsked(command *pb.Command, all edits) {
 	commit := command.GetCommit()
-	if s.newer == nil || s.open[commit.Transaction].isSpill() {
+	if s.newer == nil || s.open[commit.Transaction].isImplicit() {
 		return
 	}
 	if commit.AskedHead != nil && *commit.AskedHead != s.newest() && slices.ContainsFunc(commit.Changes, slidesInSim) {
@@ -255,7 +256,7 @@ func (s *sim) checkAsked(command *pb.Command, all edits) {
 	}
 }
 
-func (t *modelTxn) isSpill() bool { return t != nil && t.kind == pb.Transaction_KIND_SPILL }
+func (t *modelTxn) isImplicit() bool { return t != nil && t.kind == pb.Transaction_KIND_IMPLICIT }
 
 func (t *modelTxn) isPlain() bool { return t != nil && t.kind == pb.Transaction_KIND_LONG && !t.branch }
 
@@ -295,29 +296,29 @@ func (s *sim) answerSome() {
 		return
 	}
 	s.endBatch()
-	for _, q := range Questions(&s.batch.Reader) {
-		vouch := &pb.Vouch{Lease: q.Lease, AskedIndex: q.AskedIndex}
+	for _, q := range VerifyRequests(&s.batch.Reader) {
+		verification := &pb.Verification{Lease: q.Lease, AskedIndex: q.AskedIndex}
 		if s.oneIn(10) {
-			vouch.Unconfirmed = errs.New(errs.Damaged, "the stores lack it")
+			verification.Unconfirmed = errs.New(errs.Damaged, "the stores lack it")
 		}
-		s.send(&pb.Command{Op: &pb.Command_Vouch{Vouch: vouch}})
+		s.send(&pb.Command{Op: &pb.Command_Verification{Verification: verification}})
 	}
 }
 
-// judgeVouch looks first at the commit that it is for, since the same entry may go on to publish the next.
-func (s *sim) judgeVouch(command *pb.Command) *pb.Result {
+// judgeVerification looks first at the commit that it is for, since the same entry may go on to publish the next.
+func (s *sim) judgeVerification(command *pb.Command) *pb.Result {
 	var refused *modelTxn
-	vouch := command.GetVouch()
+	verification := command.GetVerification()
 	for _, t := range s.open {
-		if t.lease != vouch.Lease || t.waiting == nil {
+		if t.lease != verification.Lease || t.waiting == nil {
 			continue
 		}
 		w := s.wordOn(t.waiting)
-		first := t.waiting.GetCommitTransaction().Unread && !w.read && s.log[vouch.AskedIndex-1].command == t.waiting
-		second := w.askedIndex == vouch.AskedIndex && w.vouchedIndex == 0
-		w.refused, w.read = (first || second) && vouch.Unconfirmed != nil, w.read || first
+		first := t.waiting.GetCommitTransaction().Unread && !w.read && s.log[verification.AskedIndex-1].command == t.waiting
+		second := w.askedIndex == verification.AskedIndex && w.verifiedIndex == 0
+		w.refused, w.read = (first || second) && verification.Unconfirmed != nil, w.read || first
 		if second {
-			w.vouchedIndex = s.index() + 1
+			w.verifiedIndex = s.index() + 1
 		}
 		if w.refused {
 			refused = t
@@ -341,11 +342,11 @@ func (s *sim) wordOn(waiting *pb.Command) *word {
 
 // wouldPutBack returns the old files that a transaction's commit would publish just now, and that depend on the head.
 func (s *sim) wouldPutBack(t *modelTxn, onConflict string) files {
-	if t.isSpill() && !s.newer.watchesCopies {
+	if t.isImplicit() && !s.newer.watchesCopies {
 		return putBackBy(s.asOneCommit(t, s.newest()).edits)
 	}
 	putBack := files{}
-	if t.isSpill() {
+	if t.isImplicit() {
 		for path, e := range s.asOneCommit(t, s.newest()).edits {
 			if e.file != nil {
 				putBack[path] = e.file
@@ -361,15 +362,17 @@ func (s *sim) wouldPutBack(t *modelTxn, onConflict string) files {
 	return putBack
 }
 
-// mayAwaitStores reports whether a small transaction may wait for the stores: for their word on itself, or a spill for that on another which holds it up.
+// mayAwaitStores reports whether a small transaction may wait for the stores: for their verification of itself, or an implicit
+// transaction for that on another which holds it up.
 func (s *sim) mayAwaitStores(t *modelTxn, commit *pb.CommitTransaction) bool {
 	return commit.Unread || commit.AskAgain && commit.OnConflict == ours && slices.ContainsFunc(t.changes, restores) ||
-		s.newer != nil && t.isSpill() && s.machine.header.StagedCommit.GetHoldingIndex() != 0 && s.mayHoldUp(t.edits)
+		s.newer != nil && t.isImplicit() && s.machine.header.StagedCommit.GetHoldingIndex() != 0 && s.mayHoldUp(t.edits)
 }
 
-// mayDoubtCopy reports whether a spill may wait to plan a copy again, as it does before it calls that one's condition false.
+// mayDoubtCopy reports whether an implicit transaction may wait to plan a copy again, as it does before it calls that one's condition
+// false.
 func (s *sim) mayDoubtCopy(t *modelTxn) bool {
-	return t.isSpill() && t.exact && s.asOneCommit(t, s.newest()).faults.has(errs.Conflict)
+	return t.isImplicit() && t.exact && s.asOneCommit(t, s.newest()).faults.has(errs.Conflict)
 }
 
 // refusedByNewer reports whether a commit has been refused by the stores or for want of room. One that is published must have their word.
@@ -389,14 +392,14 @@ func (s *sim) refusedByNewer(t *modelTxn, waited *pb.Command, commit *pb.CommitT
 		return false
 	case w.refused || commit.Unread && !w.read:
 		breakf("%s is published, although the stores have not found its bytes", t.ref)
-	case waited != nil && commit.AskAgain && w.vouchedIndex <= s.newer.clockIndex:
-		breakf("%s is published on the word of entry %d, and its leader came after entry %d", t.ref, w.vouchedIndex, s.newer.clockIndex)
+	case waited != nil && commit.AskAgain && w.verifiedIndex <= s.newer.clockIndex:
+		breakf("%s is published on the word of entry %d, and its leader came after entry %d", t.ref, w.verifiedIndex, s.newer.clockIndex)
 	case waited != nil && commit.AskAgain:
 		wantRead(s.wouldPutBack(t, commit.OnConflict), w.putBack)
 		s.reached["vouched"] = true
 	}
 	all := s.resolve(t, commit.OnConflict).edits
-	if t.isSpill() {
+	if t.isImplicit() {
 		all = s.asOneCommit(t, s.newest()).edits
 	}
 	if s.newer.short && slices.ContainsFunc(keysOf(all), func(path string) bool { return all[path].file != nil }) {
@@ -414,7 +417,7 @@ func (s *sim) keepForUndo(t *modelTxn) {
 	}
 }
 
-// observeNewer comes before observe. A job that finds no room leaves no trace in a client's transaction, and dooms a spill.
+// observeNewer comes before observe. A job that finds no room leaves no trace in a client's transaction, and dooms an implicit transaction.
 func (s *sim) observeNewer(t *modelTxn) {
 	if s.newer == nil {
 		return
@@ -426,7 +429,7 @@ func (s *sim) observeNewer(t *modelTxn) {
 		t.edits, t.faults, t.since, t.conditional, t.claims, t.writes, t.changes = was.edits, was.faults, was.since, was.conditional, was.claims, was.writes, was.changes
 		t.writing, s.reached["write refused for room"] = nil, true
 	}
-	if t.isSpill() && s.newer.short && inside.GetFailure().GetCode() == errs.Full {
+	if t.isImplicit() && s.newer.short && inside.GetFailure().GetCode() == errs.Full {
 		t.faults.add(errs.Full)
 	}
 	if t.waiting != nil && l.GetLease() == t.lease && l.Version == 0 && l.AskedIndex == 0 {
@@ -434,7 +437,7 @@ func (s *sim) observeNewer(t *modelTxn) {
 	}
 	if t.waiting != nil && l.GetLease() == t.lease && l.Version == 0 && l.AskedIndex == s.index() {
 		w := s.wordOn(t.waiting)
-		w.askedIndex, w.vouchedIndex, w.putBack = l.AskedIndex, 0, s.wouldPutBack(t, t.waiting.GetCommitTransaction().OnConflict)
+		w.askedIndex, w.verifiedIndex, w.putBack = l.AskedIndex, 0, s.wouldPutBack(t, t.waiting.GetCommitTransaction().OnConflict)
 		s.reachIf(l.HoldingIndex == s.index(), "asked again when overtaken")
 	}
 	s.reachIf(s.machine.follows(t.lease), "repeat waits")
@@ -442,7 +445,7 @@ func (s *sim) observeNewer(t *modelTxn) {
 	s.reachIf(s.machine.Progress().Paused, "job paused")
 }
 
-// holdsWriters reports whether a transaction has been overtaken, and may keep others from what it has claimed while it asks again.
+// holdsWriters reports whether a transaction's source has changed, so that it may keep others from what it has claimed while it asks again.
 func (s *sim) holdsWriters(t *modelTxn) bool {
 	l := s.machine.header.StagedCommit
 	return s.newer != nil && t.waiting != nil && l.GetLease() == t.lease && l.HoldingIndex != 0
@@ -465,8 +468,9 @@ func (s *sim) checkSaidRemoved(command *pb.Command, result *pb.Result) *pb.Resul
 	return result
 }
 
-// overtakeSome has another write come between the stores' answer and a rollback, which is a commit, a write to a transaction, or one that waits.
-func (s *sim) overtakeSome() {
+// changeSomeSource has another write come between the stores' answer and a rollback, which is a commit, a write to a transaction, or
+// one that waits.
+func (s *sim) changeSomeSource() {
 	if len(s.open) > maxOpenInSim {
 		return
 	}
@@ -474,9 +478,9 @@ func (s *sim) overtakeSome() {
 	from := &varvepb.Restore{FromRef: oneOf(s, s.drawSource(), names.VersionRef(s.newest()))}
 	restore := &pb.Change{Change: &varvepb.Change{Path: path[:strings.LastIndex(path, "/")+1], Recursive: true, Op: &varvepb.Change_Restore{Restore: from}}}
 	if !s.oneIn(4) {
-		ref = s.beginNow(oneOf(s, pb.Transaction_KIND_LONG, pb.Transaction_KIND_SPILL)).ref
+		ref = s.beginNow(oneOf(s, pb.Transaction_KIND_LONG, pb.Transaction_KIND_IMPLICIT)).ref
 	}
-	if t := s.open[ref]; t == nil || !t.isSpill() && s.oneIn(2) {
+	if t := s.open[ref]; t == nil || !t.isImplicit() && s.oneIn(2) {
 		command := &pb.Command{Request: s.newID(), Op: &pb.Command_Commit{Commit: &pb.Commit{Transaction: ref, Changes: []*pb.Change{restore}}}}
 		s.dress(command)
 		s.write(oneOf(s, ref, ref, ""), oneOf(s, s.putting(path), deleting(path)))
@@ -492,7 +496,7 @@ func (s *sim) overtakeSome() {
 	}
 }
 
-// repeatSome sends one large commit several times under its key, each as a spill of its own.
+// repeatSome sends one large commit several times under its key, each as an implicit transaction of its own.
 func (s *sim) repeatSome() {
 	changes := s.drawChanges(s.history[s.newest()].files)
 	options := s.drawOptions(changes)
@@ -501,7 +505,7 @@ func (s *sim) repeatSome() {
 		options.IdempotencyKey = ""
 	}
 	for i := 0; i < 3 && len(s.open) <= maxOpenInSim; i++ {
-		ref := s.beginNow(pb.Transaction_KIND_SPILL).ref
+		ref := s.beginNow(pb.Transaction_KIND_IMPLICIT).ref
 		s.write(ref, changes...)
 		s.send(&pb.Command{Request: s.newID(), Op: &pb.Command_CommitTransaction{CommitTransaction: &pb.CommitTransaction{Transaction: ref, Options: options}}})
 		if s.oneIn(3) {

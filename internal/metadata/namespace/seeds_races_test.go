@@ -25,7 +25,7 @@ func (s *sim) transactSome() {
 	if len(s.open) > maxOpenInSim {
 		return
 	}
-	t := s.beginNow(oneOf(s, pb.Transaction_KIND_LONG, pb.Transaction_KIND_SPILL))
+	t := s.beginNow(oneOf(s, pb.Transaction_KIND_LONG, pb.Transaction_KIND_IMPLICIT))
 	for range 1 + s.IntN(5) {
 		if path := s.drawPath(s.seenBy(t)); t.kind == pb.Transaction_KIND_LONG && s.oneIn(4) {
 			s.write(t.ref, s.drawChanges(s.seenBy(t))...)
@@ -102,7 +102,7 @@ func (s *sim) writeFolder() {
 	s.write(t.ref, &pb.Change{Change: change})
 }
 
-// mendSlowly has a commit wait for one file's packs, which are mended one by one, for longer than its patience.
+// mendSlowly has a commit wait for one file's packs, which are mended one by one, for longer than its timeout.
 func (s *sim) mendSlowly() {
 	if len(s.open) > maxOpenInSim || !s.oneIn(3) {
 		return
@@ -114,7 +114,7 @@ func (s *sim) mendSlowly() {
 	s.commitTransaction(ref)
 	s.advanceSome()
 	for i := 0; i < 4 && s.machine.Progress().Mending; i++ {
-		s.nowMs += mendPatienceMs * 2 / 3
+		s.nowMs += mendTimeoutMs * 2 / 3
 		if swap := s.rewriting(&pb.Survey{MostBytes: 1}, false); swap != nil {
 			s.deliver(swap)
 		}

@@ -56,7 +56,7 @@ func (s *sim) sights() (all []sight) {
 		all = append(all, sight{name, s.snapshots[name], s.history[s.snapshots[name]].files})
 	}
 	for _, ref := range keysOf(s.open) {
-		if t := s.open[ref]; !t.busy && t.kind != pb.Transaction_KIND_SPILL {
+		if t := s.open[ref]; !t.busy && t.kind != pb.Transaction_KIND_IMPLICIT {
 			all = append(all, sight{ref, t.base, s.seenBy(t)})
 		}
 	}
@@ -77,7 +77,7 @@ func (s *sim) checkAll() {
 			}
 		}
 	}
-	r.checkSpills()
+	r.checkImplicit()
 	r.checkRows()
 	r.checkTransactions()
 }
@@ -97,7 +97,7 @@ func (s *sim) checkSome() {
 	if version := s.Uint64N(s.newest() + 2); !s.retained(cmp.Or(version, s.origin)) {
 		r.ask(&pb.Query{Ref: names.VersionRef(version), Op: list}, errs.NotFound)
 	}
-	if ref := s.drawTransaction(); strings.HasPrefix(ref, spillPrefix) {
+	if ref := s.drawTransaction(); strings.HasPrefix(ref, implicitPrefix) {
 		r.ask(&pb.Query{Ref: ref, Op: list}, errs.Invalid)
 	} else if ref != "" && s.open[ref] == nil {
 		r.ask(&pb.Query{Ref: ref, Op: list}, errs.NotFound)

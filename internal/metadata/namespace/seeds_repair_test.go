@@ -120,14 +120,14 @@ func (s *sim) judgeRepair(command *pb.Command) *pb.Result {
 		s.reachIf(made[i], "replacement made")
 		s.reachIf(!made[i], "replacement refused")
 		if made[i] {
-			s.renewPatience(awaited, replacement.Pack)
+			s.renewTimeout(awaited, replacement.Pack)
 		}
 	}
 	return result
 }
 
-// renewPatience follows work on packs, which is progress for a commit that waited for one of them.
-func (s *sim) renewPatience(awaited []*blockpb.PackId, worked ...*blockpb.PackId) {
+// renewTimeout follows work on packs, which is progress for a commit that waited for one of them.
+func (s *sim) renewTimeout(awaited []*blockpb.PackId, worked ...*blockpb.PackId) {
 	progress := slices.ContainsFunc(awaited, func(id *blockpb.PackId) bool {
 		return slices.ContainsFunc(worked, func(other *blockpb.PackId) bool { return alike(id, other) })
 	})

@@ -41,7 +41,7 @@ func (s *sim) atOneHead(t *modelTxn, head uint64) planner {
 	return p
 }
 
-// hasLostARef reports whether a small commit would now fail to resolve a ref of the spill's that is no number.
+// hasLostARef reports whether a small commit would now fail to resolve a ref of the implicit transaction's that is no number.
 func (s *sim) hasLostARef(t *modelTxn) bool {
 	return slices.ContainsFunc(t.changes, func(c *pb.Change) bool {
 		ref, _ := names.ParseRef(sourceRef(c.Change))
@@ -50,7 +50,8 @@ func (s *sim) hasLostARef(t *modelTxn) bool {
 	})
 }
 
-// mayHaveSlid reports whether a ref has passed a version that changes what the spill reads there, or that nobody can look at in time.
+// mayHaveSlid reports whether a ref has passed a version that changes what the implicit transaction reads there, or that nobody can
+// look at in time.
 func (s *sim) mayHaveSlid(t *modelTxn) bool {
 	return t.base < s.newest() && slices.ContainsFunc(t.changes, func(c *pb.Change) bool {
 		back, moves := backOf(c)
@@ -66,12 +67,12 @@ func (s *sim) mayHaveSlid(t *modelTxn) bool {
 	})
 }
 
-// mayAwaitFold reports whether a small spill may wait until it can see what a large commit has changed.
+// mayAwaitFold reports whether a small implicit transaction may wait until it can see what a large commit has changed.
 func (s *sim) mayAwaitFold(t *modelTxn) bool {
-	return s.watches() && t.isSpill() && s.machine.header.StagedCommit.GetVersion() > 0 && slices.ContainsFunc(t.changes, followsHead)
+	return s.watches() && t.isImplicit() && s.machine.header.StagedCommit.GetVersion() > 0 && slices.ContainsFunc(t.changes, followsHead)
 }
 
-// judgeRefs comes before judgeSpill, which takes each ref as it was when it was sent. It reports whether it has accounted for a failure.
+// judgeRefs comes before judgeImplicit, which takes each ref as it was when it was sent. It reports whether it has accounted for a failure.
 func (s *sim) judgeRefs(t *modelTxn, code string) (judged bool) {
 	switch code {
 	case "":
@@ -104,8 +105,8 @@ func (s *sim) failsAtSomeHead(t *modelTxn, code string) bool {
 	return false
 }
 
-// slideSpill copies two folders to one, in two pieces, while files move between the three.
-func (s *sim) slideSpill() {
+// slideImplicit copies two folders to one, in two pieces, while files move between the three.
+func (s *sim) slideImplicit() {
 	if len(s.open) > maxOpenInSim {
 		return
 	}
@@ -120,7 +121,7 @@ func (s *sim) slideSpill() {
 			s.write("", s.putting("other"))
 		}
 	}
-	t := s.beginNow(pb.Transaction_KIND_SPILL)
+	t := s.beginNow(pb.Transaction_KIND_IMPLICIT)
 	for _, from := range folders[:2] {
 		name := oneOf(s, "", "x")
 		change := copyAt(oneOf(s, "", "~0", fmt.Sprint("~", s.IntN(3))), from+name, "c/"+name)

@@ -35,13 +35,13 @@ import (
 //	seeds_txn_test.go      the same for transactions
 //	seeds_branches_test.go the same for their conflicts, and for branches
 //	seeds_branch_names_test.go which branch a merge or a deletion means
-//	seeds_spills_test.go   that a spill is as one commit
-//	seeds_memory_test.go   what keys and fates remember
+//	seeds_implicit_test.go that an implicit transaction is as one commit
+//	seeds_memory_test.go   what keys and transaction outcomes remember
 //	seeds_reads_test.go    whether every query answers as the model does
 //	seeds_disks_test.go    shards, erase orders, upkeep, and what may remain at the end
 //	seeds_repair_test.go   repair and re-coding
 //	seeds_newer_test.go    more histories, with the fields that entries of format 2.10 lack
-//	seeds_sources_test.go  that a spill reads its refs at its own version
+//	seeds_sources_test.go  that an implicit transaction reads its refs at its own version
 //
 // The model leaves the machine free in when it does large work, and in nothing else. So the test looks
 // inside to learn that a job, a staged commit or an expiry has happened, and then judges whether it was allowed to.

@@ -25,7 +25,7 @@ func (s *sim) judgeBegin(command *pb.Command) *pb.Result {
 	if _, ended := s.ended[ref]; ended && begin.Branch == "" || s.open[ref] != nil {
 		breakf("%s is given out again", ref)
 	}
-	if strings.HasPrefix(ref, spillPrefix) != (begin.Kind == pb.Transaction_KIND_SPILL) {
+	if strings.HasPrefix(ref, implicitPrefix) != (begin.Kind == pb.Transaction_KIND_IMPLICIT) {
 		breakf("%s is no ref for a %v", ref, begin.Kind)
 	}
 	s.open[ref] = &modelTxn{
@@ -112,8 +112,8 @@ func (s *sim) judgeWrite(command *pb.Command) *pb.Result {
 		s.reached["jobs full"] = true
 		return wantInProgress(result, errs.Overloaded)
 	}
-	p := planner{model: s.model, tree: s.seenBy(t), edits: edits{}, faults: faults{}, protection: commit.Protection, long: !t.isSpill()}
-	if p.spill = t.kind == pb.Transaction_KIND_SPILL; p.spill {
+	p := planner{model: s.model, tree: s.seenBy(t), edits: edits{}, faults: faults{}, protection: commit.Protection, long: !t.isImplicit()}
+	if p.implicit = t.kind == pb.Transaction_KIND_IMPLICIT; p.implicit {
 		p.tree, p.edits = s.history[t.base].files, maps.Clone(t.edits)
 	}
 	job := len(inside.GetJobs()) > 0
@@ -121,26 +121,26 @@ func (s *sim) judgeWrite(command *pb.Command) *pb.Result {
 		p.add(change)
 	}
 	switch code := result.Error.GetCode(); {
-	case p.spill && code == "" && inside.GetFailure() != nil:
-		// It need not look at the bytes of a spill that will fail.
-	case result.SeekFrom != "" && !p.spill && s.mayBeLarge(commit) && mayBeJob(commit.Changes) && result.SeekFrom > commit.SeekFrom:
+	case p.implicit && code == "" && inside.GetFailure() != nil:
+		// It need not look at the bytes of an implicit transaction that will fail.
+	case result.SeekFrom != "" && !p.implicit && s.mayBeLarge(commit) && mayBeJob(commit.Changes) && result.SeekFrom > commit.SeekFrom:
 		s.reached["source sought"] = true
 		return wantInProgress(result, errs.Overloaded)
-	case !p.spill && p.faults.has(code):
+	case !p.implicit && p.faults.has(code):
 		return result
-	case !p.spill && code == errs.Invalid && s.mayBeLarge(commit) && !mayBeJob(commit.Changes):
+	case !p.implicit && code == errs.Invalid && s.mayBeLarge(commit) && !mayBeJob(commit.Changes):
 		s.reachIf(len(commit.Changes) == 1 && !overlaps(commit.Changes[0].Change), "large condition refused")
 		return result
 	case s.turnedAway(gate, result):
 		return result
-	case !p.spill && (job && !(s.mayBeLarge(commit) && mayBeJob(commit.Changes)) || p.faults.certain()):
+	case !p.implicit && (job && !(s.mayBeLarge(commit) && mayBeJob(commit.Changes)) || p.faults.certain()):
 		breakf("got %v and jobs %v, want one of %v", result, inside.Jobs, p.faults)
 	}
 	s.checkAsked(command, p.edits)
 	s.keepForUndo(t)
 	s.noteWrite(t, commit, p)
 	t.sources = slices.Clone(inside.GetPinned())
-	if job && !p.spill && commit.Awaited {
+	if job && !p.implicit && commit.Awaited {
 		t.writing = command
 		return wantInProgress(result, errs.Unknown)
 	}
@@ -160,9 +160,9 @@ func (s *sim) noteWrite(t *modelTxn, commit *pb.Commit, p planner) {
 	t.writes = append(t.writes, modelWrite{commit, s.sourcesOf(commit.Changes)})
 	for _, c := range commit.Changes {
 		switch change, from := c.Change, c.Change.GetCopy(); {
-		case change.Recursive && from.GetMove(), p.spill && from != nil && from.FromRef == "":
+		case change.Recursive && from.GetMove(), p.implicit && from != nil && from.FromRef == "":
 			t.claims = append(t.claims, from.From)
-		case change.Recursive && from == nil, p.spill && change.GetDelete() != nil:
+		case change.Recursive && from == nil, p.implicit && change.GetDelete() != nil:
 			t.claims = append(t.claims, change.Path)
 		}
 	}
@@ -183,7 +183,7 @@ func (s *sim) judgeCommitTransaction(command *pb.Command) *pb.Result {
 	switch {
 	case t == nil && s.saysForgotten(commit.Transaction, result, errs.Unknown):
 		return result
-	case t == nil && strings.HasPrefix(commit.Transaction, spillPrefix) && s.ended[commit.Transaction].code == errs.NotFound:
+	case t == nil && strings.HasPrefix(commit.Transaction, implicitPrefix) && s.ended[commit.Transaction].code == errs.NotFound:
 		return wantEnding(result, ending{code: errs.Unavailable})
 	case t == nil:
 		return s.wantDecidedEarly(result, s.ended[commit.Transaction])
@@ -204,7 +204,7 @@ func (s *sim) judgeCommitTransaction(command *pb.Command) *pb.Result {
 		s.reachIf(result.Outcome != nil && folding, "commit beside a fold")
 		return result
 	}
-	overtaken := t.kind == pb.Transaction_KIND_SPILL && s.overtaken(t)
+	overtaken := t.kind == pb.Transaction_KIND_IMPLICIT && s.overtaken(t)
 	if s.pieceWork == pieceWork && !t.busy && !t.mayWait && !overtaken && !s.mayAwaitStores(t, commit) && !s.mayDoubtCopy(t) && !s.mayAwaitFold(t) {
 		breakf("a small transaction has to wait")
 	}
@@ -216,25 +216,25 @@ func (s *sim) judgeCommitTransaction(command *pb.Command) *pb.Result {
 func (s *sim) judgeEnd(t *modelTxn, commit *pb.CommitTransaction, result *pb.Result) {
 	options := commit.Options
 	early, decided := s.decidedEarly(options, t.spelled())
-	want, got, spill := s.resolve(t, commit.OnConflict), endingOf(result), t.kind == pb.Transaction_KIND_SPILL
+	want, got, implicit := s.resolve(t, commit.OnConflict), endingOf(result), t.kind == pb.Transaction_KIND_IMPLICIT
 	waited := t.waiting
 	t.waiting, t.usedMs = nil, s.nowMs
 	switch {
 	case decided:
-		s.reachIf(!spill && early.version != 0, "key replayed for a transaction")
-		if s.wantDecidedEarly(result, early); !spill && got.version == 0 {
+		s.reachIf(!implicit && early.version != 0, "key replayed for a transaction")
+		if s.wantDecidedEarly(result, early); !implicit && got.version == 0 {
 			return
 		}
-	case got.code == errs.Unavailable && t.mayWait && s.nowMs > t.hopedMs+mendPatienceMs:
-		if s.reached["staged commit gave up mending"] = true; !spill {
+	case got.code == errs.Unavailable && t.mayWait && s.nowMs > t.hopedMs+mendTimeoutMs:
+		if s.reached["staged commit gave up mending"] = true; !implicit {
 			return
 		}
 	case s.refusedByNewer(t, waited, commit, result):
-		if !spill {
+		if !implicit {
 			return
 		}
-	case spill:
-		s.judgeSpill(t, options, result)
+	case implicit:
+		s.judgeImplicit(t, options, result)
 	case got.code == errs.Conflict && len(want.lost) > 0:
 		s.judgeConflict(t, want, result.Error)
 		return
@@ -250,7 +250,7 @@ func (s *sim) judgeEnd(t *modelTxn, commit *pb.CommitTransaction, result *pb.Res
 }
 
 // lookAtPacks notes what rules 3 and 4 ask of a commit. It may also wait for a file that it has meant to write at some time:
-// a spill at an earlier version, or a transaction for "ours".
+// an implicit transaction at an earlier version, or a transaction for "ours".
 func (s *sim) lookAtPacks(t *modelTxn, onConflict string) {
 	t.whole, t.readable = s.uploadsAreWhole(t), true
 	t.mayWait = !t.whole
@@ -258,7 +258,7 @@ func (s *sim) lookAtPacks(t *modelTxn, onConflict string) {
 		return
 	}
 	t.mayWait = t.mayWait || !s.areReadable(t.edits)
-	if t.kind == pb.Transaction_KIND_SPILL {
+	if t.kind == pb.Transaction_KIND_IMPLICIT {
 		for version := t.base; version <= s.newest(); version++ {
 			t.readable = s.areReadable(s.asOneCommit(t, version).edits)
 			t.mayWait = t.mayWait || !t.readable
@@ -307,8 +307,8 @@ func (s *sim) observe(t *modelTxn) {
 		s.reachIf(result.Outcome != nil, "staged commit published")
 		s.reachIf(!byAdvance, "staged commit doomed")
 	case inside == nil:
-		fate, _ := readFate(&s.batch.Reader, s.machine.header, t.ref)
-		breakf("%s has ended for no reason: %v", t.ref, fate)
+		outcome, _ := readTransactionOutcome(&s.batch.Reader, s.machine.header, t.ref)
+		breakf("%s has ended for no reason: %v", t.ref, outcome)
 	}
 	if (inside == nil) != (s.open[t.ref] == nil) {
 		breakf("%s is open in only one of the machine and the model", t.ref)

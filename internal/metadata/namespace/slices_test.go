@@ -67,12 +67,12 @@ func (b slicingRig) wantAt(file string, pack *blockpb.Pack, offset uint32) {
 	}
 }
 
-func (b slicingRig) previousCopies(brief bool) []*pb.Fallbacks_Found {
-	return b.ask(&pb.Query{Op: &pb.Query_Survey{Survey: &pb.Survey{Fallbacks: []byte{}, Brief: brief, MostBytes: 1 << 20}}}).Fallbacks.Found
+func (b slicingRig) previousCopies(brief bool) []*pb.PreviousCopies_Found {
+	return b.ask(&pb.Query{Op: &pb.Query_Survey{Survey: &pb.Survey{PreviousCopies: []byte{}, Brief: brief, MostBytes: 1 << 20}}}).PreviousCopies.Found
 }
 
-func (b slicingRig) release(found *pb.Fallbacks_Found) {
-	b.wantCode(b.apply(&pb.Command{Op: &pb.Command_Relieve{Relieve: &pb.Relieve{Keys: [][]byte{found.Key}}}}).Error, "")
+func (b slicingRig) release(found *pb.PreviousCopies_Found) {
+	b.wantCode(b.apply(&pb.Command{Op: &pb.Command_ReleaseCopies{ReleaseCopies: &pb.ReleaseCopies{Keys: [][]byte{found.Key}}}}).Error, "")
 	b.audit()
 }
 

@@ -13,13 +13,14 @@ import (
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
-// A spill reads a ref when it is staged, and must do what a small commit would when it gets its version. By then ~1 or today's date
-// may name a later version, and a snapshot may have been removed. So it notes what it has read, and is published only by an entry
-// that finds those paths the same in the version that the ref then names. Else it is refused, and its client may send it again.
+// An implicit transaction reads a ref when it is staged, and must do what a small commit would when it gets its version. By then ~1 or
+// today's date may name a later version, and a snapshot may have been removed. So it notes what it has read, and is published only by
+// an entry that finds those paths the same in the version that the ref then names. Else it is refused, and its client may send it
+// again.
 //
 // A gateway puts a version in the place of such a ref, so they come only in entries of level 0, or for a date that named no version.
 
-// These bound a spill's row. Beyond them it is refused for more than it need be.
+// These bound an implicit transaction's row. Beyond them it is refused for more than it need be.
 const (
 	maxSources     = 16
 	maxPrefixes    = 16
@@ -84,7 +85,7 @@ func addPrefix(prefixes [][]byte, prefix []byte) [][]byte {
 	return prefixes
 }
 
-// watchSources dooms a spill whose sources have changed. It comes after the last of its changes was staged, does a piece
+// watchSources dooms an implicit transaction whose sources have changed. It comes after the last of its changes was staged, does a piece
 // of the looking, and returns how many versions that leaves.
 func (s step) watchSources(lease *pb.Lease) (behind uint64) {
 	t, b := lease.Transaction, s.Budget()
@@ -111,7 +112,8 @@ func (s step) watchSources(lease *pb.Lease) (behind uint64) {
 	return behind
 }
 
-// gainOnSources is for the spill whose turn it is, and reports whether it has caught up. It must not keep that turn for ever.
+// gainOnSources is for the implicit transaction whose turn it is, and reports whether it has caught up. It must not keep that turn for
+// ever.
 func (s step) gainOnSources(lease *pb.Lease) (caughtUp bool) {
 	behind, all := s.watchSources(lease), lease.Transaction.Sources
 	if all == nil {
@@ -122,14 +124,14 @@ func (s step) gainOnSources(lease *pb.Lease) (caughtUp bool) {
 			"a ref that the commit reads moves on faster than it can be followed; nothing was applied. Name its version"))
 	}
 	// While it waits for the stores nobody asks for its pieces, so the next shows nothing by being further behind.
-	if !awaitsVouch(s.Header.StagedCommit) {
+	if !awaitsVerification(s.Header.StagedCommit) {
 		all.Behind = behind
 	}
 	return behind == 0
 }
 
-// unlessMixed returns a spill's failure, unless that may come of having read at several heads. Two changes may seem to write
-// one path twice, although the file has moved from one's source to the other's.
+// unlessMixed returns an implicit transaction's failure, unless that may come of having read at several heads. Two changes may seem to
+// write one path twice, although the file has moved from one's source to the other's.
 func (s step) unlessMixed(t *pb.Transaction, err error) error {
 	if t.Sources == nil || t.Base == s.Header.Head || !errs.Is(err, errs.Invalid) {
 		return err

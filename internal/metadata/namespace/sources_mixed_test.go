@@ -45,8 +45,8 @@ func TestACopyFromAMovingRefHasNoConflictOnceItsSourceHasGone(t *testing.T) {
 	for moves, code := range map[bool]string{true: errs.Unavailable, false: errs.Conflict} {
 		b := newRig(t)
 		b.commit(put("d/x", "first"), put("d/y", "first"))
-		s := b.spillUnread(ifVersion(0, copyAt("~0", "d/", "e/")))
-		s.vouch(s.question(true))
+		s := b.implicitUnread(ifVersion(0, copyAt("~0", "d/", "e/")))
+		s.takeVerification(s.question(true))
 		s.question(false)
 		b.commit(cp("d/x", "e/x", moves))
 		b.wantCode(s.answerAtRest().Error, code)
@@ -57,11 +57,11 @@ func TestACopyFromAMovingRefHasNoConflictOnceItsSourceHasGone(t *testing.T) {
 func TestALargeCommitIsNotOutrunWhileItWaitsForTheStores(t *testing.T) {
 	b := newRig(t)
 	b.commit(put("d/a", "first"))
-	s := b.spillUnread(copyAt("~0", "d/", "e/"))
-	s.vouch(s.question(true))
+	s := b.implicitUnread(copyAt("~0", "d/", "e/"))
+	s.takeVerification(s.question(true))
 	second := s.question(false)
 	b.machine.pieceWork = 20
-	for _, command := range []*pb.Command{advancing(), {Op: &pb.Command_Vouch{Vouch: second}}} {
+	for _, command := range []*pb.Command{advancing(), {Op: &pb.Command_Verification{Verification: second}}} {
 		for i := range 200 {
 			b.commit(put("other", fmt.Sprint(i)))
 		}
@@ -75,7 +75,7 @@ func TestALargeCommitThatWasLoggedWithARelativeRefIsRefusedOnceThatHasPassedExpi
 	b := rigWith(t, openTables(t), 7, &varvepb.Settings{KeepVersions: new(uint64(2))})
 	b.commit(put("d/a", "first"))
 	b.commit(put("other", "first"))
-	s := b.spillUnread(copyAt("~1", "d/", "e/"))
+	s := b.implicitUnread(copyAt("~1", "d/", "e/"))
 	for range 3 {
 		b.commit(put("other", "later"))
 		b.apply(advancing())

@@ -25,7 +25,7 @@ func restoreAt(ref, folder string) *pb.Change {
 	return &pb.Change{Change: &varvepb.Change{Path: folder, Recursive: true, Op: &varvepb.Change_Restore{Restore: &varvepb.Restore{FromRef: ref}}}}
 }
 
-func (s spilled) answerAtRest() *pb.Result {
+func (s implicitCommit) answerAtRest() *pb.Result {
 	s.leadToRest(nil)
 	return s.apply(s.commit)
 }
@@ -70,11 +70,11 @@ func TestALargeCommitIsRefusedOnlyIfItsRefHasComeToNameOtherFiles(t *testing.T) 
 			}
 			b.commit(put("d/a", "first"), put("d/b", "first"))
 			pad()
-			s := b.spillUnread(c.change.CloneVT())
+			s := b.implicitUnread(c.change.CloneVT())
 			b.wantVersion(b.commit(cloneChanges(c.written)...), 4)
 			pad()
 			if b.restart(); s.answerAtRest().Error.GetCode() != c.code {
-				t.Errorf("%v, overtaken by %v, got %v, want %q", c.change, c.written[0].Change, s.answerAtRest(), c.code)
+				t.Errorf("%v, after %v, got %v, want %q", c.change, c.written[0].Change, s.answerAtRest(), c.code)
 			}
 		}
 	}
@@ -89,7 +89,7 @@ func TestALargeCommitThatWasLoggedWithARelativeRefIsRefusedOnceThatNamesOtherFil
 	b := newRig(t)
 	b.commit(put("d/a", "first"))
 	b.commit(put("d/a", "second"))
-	s := b.spillUnread(restoreAt("~1", "d/"))
+	s := b.implicitUnread(restoreAt("~1", "d/"))
 	b.commit(put("d/a", "third"))
 	b.wantCode(s.answerAtRest().Error, errs.Unavailable)
 }
@@ -97,13 +97,13 @@ func TestALargeCommitThatWasLoggedWithARelativeRefIsRefusedOnceThatNamesOtherFil
 func TestALargeCommitOfAnOlderLogKeepsTheSourceThatItBeganWith(t *testing.T) {
 	b := newRigWithAFolder(t)
 	b.commit(put("a/1", "second"))
-	s := b.spill(copyAt("~1", "a/", "b/"))
+	s := b.implicit(copyAt("~1", "a/", "b/"))
 	b.commit(put("other", "later"))
 	b.wantVersion(s.answerAtRest(), 4)
 }
 
 func (b *rig) beginWatching() string {
-	return b.apply(&pb.Command{Op: &pb.Command_Begin{Begin: &pb.Begin{Kind: pb.Transaction_KIND_SPILL, LifeMs: 1000, WatchesSources: true}}}).Outcome.Transaction
+	return b.apply(&pb.Command{Op: &pb.Command_Begin{Begin: &pb.Begin{Kind: pb.Transaction_KIND_IMPLICIT, LifeMs: 1000, WatchesSources: true}}}).Outcome.Transaction
 }
 
 func TestAVersionThatIsNotYetFoldedIsNotTakenToHaveChangedNothing(t *testing.T) {
@@ -111,7 +111,7 @@ func TestAVersionThatIsNotYetFoldedIsNotTakenToHaveChangedNothing(t *testing.T) 
 	b.commit(put("b/999", "first"))
 	ref := b.beginWatching()
 	b.writeBounded(ref, copyAt("~0", "b/999", "copy"))
-	for s := b.spill(wholeFolder(cp("a/", "b/", false))); b.apply(s.commit).Error.GetInProgress(); {
+	for s := b.implicit(wholeFolder(cp("a/", "b/", false))); b.apply(s.commit).Error.GetInProgress(); {
 		b.apply(advancing())
 	}
 	b.wantCode(b.commitBounded(ref).Error, errs.Unavailable)
@@ -154,7 +154,7 @@ func TestALargeCommitDoesNotOutliveItsSnapshot(t *testing.T) {
 			b.snapshot(fmt.Sprint("s", i), "")
 			copies = append(copies, copyAt(fmt.Sprint("s", i), "d/", fmt.Sprint(i, "/")))
 		}
-		s := b.spillUnread(copies[:c.read]...)
+		s := b.implicitUnread(copies[:c.read]...)
 		b.apply(&pb.Command{Request: b.newID(), Op: &pb.Command_DeleteSnapshot{DeleteSnapshot: &pb.DeleteSnapshot{Name: fmt.Sprint("s", c.removed)}}})
 		b.commit(put("d/a", "later"))
 		if b.restart(); s.answerAtRest().Error.GetCode() != c.code {
@@ -173,11 +173,11 @@ func TestALargeCommitCatchesUpWithItsRefOrGivesUpItsTurn(t *testing.T) {
 		}
 		b.commit(put("d/a", "first"))
 		write(1)
-		s := b.spillUnread(copyAt("~1", "d/", "e/"))
+		s := b.implicitUnread(copyAt("~1", "d/", "e/"))
 		first := s.question(true)
 		write(500)
 		b.machine.pieceWork = 20
-		s.vouch(first)
+		s.takeVerification(first)
 		for round := 0; b.machine.Progress().Urgent; round++ {
 			if write(rush); round == 200 {
 				t.Fatal("it keeps its turn")
@@ -188,7 +188,8 @@ func TestALargeCommitCatchesUpWithItsRefOrGivesUpItsTurn(t *testing.T) {
 	}
 }
 
-// Other commits are small, large or still being folded, versions may expire, and there may be more refs and paths than a spill notes.
+// Other commits are small, large or still being folded, versions may expire, and there may be more refs and paths than an implicit
+// transaction notes.
 func TestWhateverALargeCommitPublishesIsWhatItsRefsNameJustBefore(t *testing.T) {
 	db, published, refused := openTables(t), 0, 0
 	for seed := range uint64(50) {
@@ -209,7 +210,7 @@ func TestWhateverALargeCommitPublishesIsWhatItsRefsNameJustBefore(t *testing.T) 
 			case 0:
 				b.commit(thousandPuts(folder, fmt.Sprint(b.serial))[:2*tree.MaxListedChanges]...)
 			case 1:
-				b.spillUnread(copyAt("", "big/", folder))
+				b.implicitUnread(copyAt("", "big/", folder))
 			default:
 				b.commit(put(folder+"a", fmt.Sprint(b.serial)))
 			}
@@ -229,17 +230,17 @@ func TestWhateverALargeCommitPublishesIsWhatItsRefsNameJustBefore(t *testing.T) 
 			backs[i] = uint64(i % refs)
 			copies[i] = copyAt(fmt.Sprint("~", backs[i]), fmt.Sprint("in/", i, "/"), fmt.Sprint("out/", i, "/"))
 		}
-		s := b.spillUnread(copies...)
+		s := b.implicitUnread(copies...)
 		for writes := rng.IntN(20); b.apply(s.commit).Error.GetInProgress(); note() {
 			rows := b.db.View(b.group)
-			open := Questions(rows)
+			open := VerifyRequests(rows)
 			switch rows.Close(); {
 			case writes > 0 && rng.IntN(4) == 0:
 				writes--
 				write()
 			case len(open) > 0 && rng.IntN(2) == 0:
 				q := open[rng.IntN(len(open))]
-				s.vouch(&pb.Vouch{Lease: q.Lease, AskedIndex: q.AskedIndex})
+				s.takeVerification(&pb.Verification{Lease: q.Lease, AskedIndex: q.AskedIndex})
 			default:
 				b.apply(advancing())
 			}
@@ -296,22 +297,22 @@ func TestAFolderIsNotCalledEmptyIfItsRefSlidesBehindTheSearch(t *testing.T) {
 }
 
 // attemptTwin is attemptCopy with neither a key nor a call.
-func (b *rig) attemptTwin() spilled {
-	begin := &pb.Begin{Kind: pb.Transaction_KIND_SPILL, LifeMs: 1000, WaitsForTwins: true}
+func (b *rig) attemptTwin() implicitCommit {
+	begin := &pb.Begin{Kind: pb.Transaction_KIND_IMPLICIT, LifeMs: 1000, WaitsForTwins: true}
 	ref := b.apply(&pb.Command{Op: &pb.Command_Begin{Begin: begin}}).Outcome.Transaction
 	b.wantVersion(b.writeBounded(ref, wholeFolder(cp("a/", "b/", false))), 0)
 	commit := &pb.CommitTransaction{Transaction: ref, AskAgain: true}
-	s := spilled{b, &pb.Command{Request: b.newID(), Op: &pb.Command_CommitTransaction{CommitTransaction: commit}}}
+	s := implicitCommit{b, &pb.Command{Request: b.newID(), Op: &pb.Command_CommitTransaction{CommitTransaction: commit}}}
 	b.wantCode(b.apply(s.commit).Error, errs.Unknown)
 	return s
 }
 
-// Its sender loses patience every ten entries, and sends it again.
+// Its sender times out every ten entries, and sends it again.
 func TestRepeatsWithoutAKeyDoNotSlowTheFirstAndAreEachCarriedOut(t *testing.T) {
 	entriesToFirst := func(repeats int) (entries int) {
 		b := newRigWithAFolder(t)
-		attempts := []spilled{b.attemptTwin()}
-		for ; !awaitsVouch(b.machine.header.StagedCommit); entries++ {
+		attempts := []implicitCommit{b.attemptTwin()}
+		for ; !awaitsVerification(b.machine.header.StagedCommit); entries++ {
 			if b.apply(advancing()); entries%10 == 0 && len(attempts) <= repeats {
 				attempts = append(attempts, b.attemptTwin())
 			}
@@ -336,7 +337,7 @@ func TestRepeatsWithoutAKeyDoNotSlowTheFirstAndAreEachCarriedOut(t *testing.T) {
 
 func TestARepeatUnderOneRequestIDLeavesNoWorkBehind(t *testing.T) {
 	b := newRigWithAFolder(t)
-	first, ref := b.attemptTwin(), b.beginAs(pb.Transaction_KIND_SPILL)
+	first, ref := b.attemptTwin(), b.beginAs(pb.Transaction_KIND_IMPLICIT)
 	b.writeBounded(ref, wholeFolder(cp("a/", "b/", false)))
 	again := first.commit.CloneVT()
 	again.GetCommitTransaction().Transaction = ref

@@ -20,7 +20,7 @@ import (
 const (
 	// maxWorking bounds the transactions that have jobs.
 	maxWorking = 256
-	// A spill's jobs may add this many pieces' worth of paths, ten million, to twice those that all commits have ever changed.
+	// An implicit transaction's jobs may add this many pieces' worth of paths, ten million, to twice those that all commits have ever changed.
 	// So any folder can be copied, moved or restored, but one small request cannot multiply a namespace a thousand times.
 	maxGrowthPieces = 2500
 )
@@ -51,8 +51,8 @@ func (s step) stage(commit *pb.Commit, id *varvepb.RequestId, froze bool) *pb.Re
 		return told
 	}
 	completed, call := completedBy(commit.Changes), requests.NewCall(commit.Call, fingerprint, commit.Attempt)
-	if t.Kind == pb.Transaction_KIND_SPILL {
-		t.Completes, completed = cmp.Or(completed, t.Completes), nil // It is the spill's commit that applies the put.
+	if t.Kind == pb.Transaction_KIND_IMPLICIT {
+		t.Completes, completed = cmp.Or(completed, t.Completes), nil // It is the implicit transaction's commit that applies the put.
 		t.Call, t.Attempt, call.Name, call.Attempt = call.Name, call.Attempt, nil, nil
 		t.WatchesCopies = t.WatchesCopies || commit.CopiesHead != nil
 	}
@@ -62,8 +62,8 @@ func (s step) stage(commit *pb.Commit, id *varvepb.RequestId, froze bool) *pb.Re
 	if err := s.checkCompletion(completed); err != nil {
 		return apply.Failed(err)
 	}
-	if s.overtakenIn(lease, commit) {
-		return refuseOvertaken()
+	if s.sourceChangedIn(lease, commit) {
+		return refuseChangedSource()
 	}
 	if err := s.refuseAgain(lease, commit.Changes); err != nil {
 		return apply.Failed(err)
@@ -141,7 +141,7 @@ func (s step) stage(commit *pb.Commit, id *varvepb.RequestId, froze bool) *pb.Re
 func (s step) planStage(lease *pb.Lease, changes []*pb.Change) (p *plan, jobs []*pb.Job, err error) {
 	var large []*pb.Change
 	p = s.planFor(lease, piecesPerEntry)
-	if lease.Transaction.Kind == pb.Transaction_KIND_SPILL {
+	if lease.Transaction.Kind == pb.Transaction_KIND_IMPLICIT {
 		large, err = p.addSome(changes)
 	} else if err = p.addAll(changes); errors.Is(err, errPlanFull) {
 		if !slices.ContainsFunc(changes, recursive) {
@@ -178,7 +178,8 @@ func (s step) planStage(lease *pb.Lease, changes []*pb.Change) (p *plan, jobs []
 	return p, jobs, err
 }
 
-// addSome plans a spill's changes, but for those that it leaves to jobs. A put reads nothing, and its gateway has bounded it.
+// addSome plans an implicit transaction's changes, but for those that it leaves to jobs. A put reads nothing, and its gateway has
+// bounded it.
 func (p *plan) addSome(changes []*pb.Change) (left []*pb.Change, err error) {
 	for _, c := range changes {
 		if recursive(c) || c.Change.GetPut() == nil && (p.work() >= p.room || p.overfull()) {
@@ -233,7 +234,7 @@ func (s step) seekSource(lease *pb.Lease, commit *pb.Commit) *pb.Result {
 	return apply.Failed(errAbsentFor(lease.Transaction, sourcePath(change)))
 }
 
-// planFor begins a plan of a transaction's writes. A spill's changes are one commit's, and so do not see each other.
+// planFor begins a plan of a transaction's writes. An implicit transaction's changes are one commit's, and so do not see each other.
 func (s step) planFor(lease *pb.Lease, pieces int) *plan {
 	p := s.newPlan(tree.At(s.Rows, s.Header, lease.Transaction.Base), pieces)
 	p.lease, p.deferred = lease.Id, lease.Transaction.Kind != pb.Transaction_KIND_LONG
@@ -305,7 +306,7 @@ func (s step) hold(lease *pb.Lease, commit *pb.Commit) {
 }
 
 // claim notes what a change rests on. For a long transaction that is a folder which it empties or restores: a file that
-// another commit adds there is then a conflict, and not a stowaway. A spill claims all that it reads of the newest
+// another commit adds there is then a conflict, and not a stowaway. An implicit transaction claims all that it reads of the newest
 // version, and keeps the change, to plan it again.
 func (s step) claim(lease *pb.Lease, c *pb.Change) {
 	t, change := lease.Transaction, c.Change
@@ -321,7 +322,7 @@ func (s step) claim(lease *pb.Lease, c *pb.Change) {
 }
 
 // intend writes a plan's edits as intents. In a long transaction a later write replaces an earlier one.
-// In a spill a write wins over a deletion, and two writes are an error.
+// In an implicit transaction a write wins over a deletion, and two writes are an error.
 func (s step) intend(lease *pb.Lease, p *plan) error {
 	t := lease.Transaction
 	for _, e := range p.inOrder() {
@@ -353,7 +354,7 @@ func (s step) intend(lease *pb.Lease, p *plan) error {
 		case old.GetFile() != nil:
 			intent = old
 		}
-		intent.Deletes = t.Kind == pb.Transaction_KIND_SPILL && (e.deletes || old.GetDeletes())
+		intent.Deletes = t.Kind == pb.Transaction_KIND_IMPLICIT && (e.deletes || old.GetDeletes())
 		s.blocks.Reference(e.after)
 		s.replaceIntent(lease, path, old, intent)
 	}
@@ -452,7 +453,7 @@ func (s step) workOnce() {
 	if err == nil && !trial {
 		err = s.intend(lease, p)
 	}
-	if most := uint64(maxGrowthPieces*s.PieceWork) + 2*s.Header.Changes; err == nil && t.Kind == pb.Transaction_KIND_SPILL && t.Intents > most {
+	if most := uint64(maxGrowthPieces*s.PieceWork) + 2*s.Header.Changes; err == nil && t.Kind == pb.Transaction_KIND_IMPLICIT && t.Intents > most {
 		err = errs.New(errs.Invalid, "the commit changes more than %d paths; make it in a transaction, or in parts", most)
 	}
 	s.endPiece(lease, job, trial, err)

@@ -17,7 +17,7 @@ import (
 const (
 	maxCommitting = 256
 	// A commit waits this long for upkeep to mend its packs.
-	mendPatienceMs = 15_000
+	mendTimeoutMs = 15_000
 	// workPerIntent is about what one costs to check and to fold.
 	workPerIntent = 16
 )
@@ -28,25 +28,25 @@ func (s step) commitTransaction(commit *pb.CommitTransaction, id *varvepb.Reques
 	if err := cmp.Or(CheckOptions(commit.GetOptions()), checkOnConflict(commit.GetOnConflict())); err != nil {
 		return apply.Failed(err)
 	}
-	fate, err := s.fateMeant(ref, commit.GetBranchId())
-	if fate == nil {
+	outcome, err := s.outcomeMeant(ref, commit.GetBranchId())
+	if outcome == nil {
 		return apply.Failed(errs.New(errs.Unknown, "%s", errs.From(err, errs.Unknown).Message))
 	}
-	if err := s.checkMeant(ref, commit.GetBranchId(), fate, true); err != nil && !s.keyMerged(commit.Options, fate) {
+	if err := s.checkMeant(ref, commit.GetBranchId(), outcome, true); err != nil && !s.keyMerged(commit.Options, outcome) {
 		return apply.Failed(err)
 	}
-	switch byKey, doubt := s.replayMerge(commit, fate), s.doubtOfSource(commit); {
+	switch byKey, doubt := s.replayMerge(commit, outcome), s.doubtOfSource(commit); {
 	case byKey != nil:
 		return byKey
-	case fate.Version != 0:
-		return requests.Replayed(fate.Version)
+	case outcome.Version != 0:
+		return requests.Replayed(outcome.Version)
 	case doubt != nil:
 		return apply.Failed(doubt)
 	case err != nil && commit.GetBranchId() != 0:
 		return apply.Failed(err)
 	}
 	lease, err := s.use(ref)
-	if errs.Is(err, errs.NotFound) && strings.HasPrefix(ref, spillPrefix) {
+	if errs.Is(err, errs.NotFound) && strings.HasPrefix(ref, implicitPrefix) {
 		// Its client knows of no transaction, and would take not_found for news of its paths.
 		err = errs.New(errs.Unavailable, "the commit's pieces were let go before it was complete; nothing was applied")
 	}
@@ -95,14 +95,14 @@ func (s step) refuseUnconfirmed(lease *pb.Lease, options *varvepb.CommitOptions,
 	return result
 }
 
-// dropUnusedSpill follows every answer to a commit. A spill serves one attempt, so if it is still open and does not wait to
-// commit, its request was answered without it, as a repeated one is, and nobody will come back for it.
-func (s step) dropUnusedSpill(commit *pb.CommitTransaction) {
-	if !strings.HasPrefix(commit.GetTransaction(), spillPrefix) {
+// dropUnusedImplicit follows every answer to a commit. An implicit transaction serves one attempt, so if it is still open and does not
+// wait to commit, its request was answered without it, as a repeated one is, and nobody will come back for it.
+func (s step) dropUnusedImplicit(commit *pb.CommitTransaction) {
+	if !strings.HasPrefix(commit.GetTransaction(), implicitPrefix) {
 		return
 	}
-	fate, _ := readFate(s.Rows, s.Header, commit.Transaction)
-	if lease := s.leases.Open[fate.GetLease()]; lease != nil && lease.Transaction.Commit == nil {
+	outcome, _ := readTransactionOutcome(s.Rows, s.Header, commit.Transaction)
+	if lease := s.leases.Open[outcome.GetLease()]; lease != nil && lease.Transaction.Commit == nil {
 		s.discard(lease, nil)
 	}
 }
@@ -131,7 +131,7 @@ func (s step) commitAtOnce(lease *pb.Lease, options *varvepb.CommitOptions, unre
 		return nil
 	}
 	if s.holdsUp(s.intendedPaths(lease.Id)) || s.frozen(0, s.intendedPaths(lease.Id)) {
-		if t.Kind == pb.Transaction_KIND_SPILL {
+		if t.Kind == pb.Transaction_KIND_IMPLICIT {
 			return nil // It serves one attempt, and so waits its turn.
 		}
 		return apply.Failed(errHeldUp())
@@ -173,12 +173,13 @@ func (s step) prejudgeTransaction(lease *pb.Lease, options *varvepb.CommitOption
 	return result
 }
 
-// refuseChecked answers a commit that turns out to write files for which there is no room, or a spill that changes nothing. It is else nil.
+// refuseChecked answers a commit that turns out to write files for which there is no room, or an implicit transaction that changes
+// nothing. It is else nil.
 func (s step) refuseChecked(lease *pb.Lease, l *pb.StagedCommit) (result *pb.Result) {
 	switch t, onlyDeletes := lease.Transaction, int64(l.Changes) == -l.Files; {
 	case s.shortOfRoom && !onlyDeletes:
 		result = apply.Failed(ErrShortOfRoom())
-	case t.Kind == pb.Transaction_KIND_SPILL && t.Intents == 0 && !t.Restores:
+	case t.Kind == pb.Transaction_KIND_IMPLICIT && t.Intents == 0 && !t.Restores:
 		result = apply.Failed(errNothingToCommit())
 	default:
 		return nil
@@ -196,8 +197,8 @@ func (s step) conclude(lease *pb.Lease, result *pb.Result) {
 	}
 	if result.Outcome != nil {
 		s.tree.AddCleanup(schema.NumberKey(schema.Intents, lease.Id))
-		s.end(lease, &pb.Fate{Version: result.Outcome.Version})
-	} else if t.Kind == pb.Transaction_KIND_SPILL {
+		s.end(lease, &pb.TransactionOutcome{Version: result.Outcome.Version})
+	} else if t.Kind == pb.Transaction_KIND_IMPLICIT {
 		s.discard(lease, nil)
 	}
 }
@@ -228,7 +229,7 @@ func (s step) publish(lease *pb.Lease, l *pb.StagedCommit, options *varvepb.Comm
 	if lease.Transaction.Commit != nil {
 		s.stopWaiting(lease, apply.Succeeded(l.Version))
 	}
-	s.end(lease, &pb.Fate{Version: l.Version})
+	s.end(lease, &pb.TransactionOutcome{Version: l.Version})
 	s.complete(lease.Transaction.Completes, l.Version)
 }
 
@@ -258,9 +259,9 @@ func (s step) advanceStagedCommit() {
 	switch done := s.check(l, lease, s.Budget()); {
 	case s.hasLost(l, t):
 		s.lose(lease, l)
-	case done && s.refuseChecked(lease, l) == nil && s.vouchedFor(l, t):
+	case done && s.refuseChecked(lease, l) == nil && s.verified(l, t):
 		s.publish(lease, l, t.Commit)
-	case len(l.Mend) > 0 && h.LoggedMs > l.StalledMs+mendPatienceMs:
+	case len(l.Mend) > 0 && h.LoggedMs > l.StalledMs+mendTimeoutMs:
 		s.conclude(lease, apply.Failed(errs.New(errs.Unavailable,
 			"some of its bytes are on stores that are down, and could not be stored again; nothing was applied")))
 	}

@@ -24,11 +24,11 @@ const (
 	minTransactionLifeMs = 1000
 	maxTransactionLifeMs = 30 * 24 * 3600_000
 
-	// A fate is remembered for at least this long after its transaction began.
-	fateLifeMs = 24 * 3600_000
+	// A transaction's outcome is remembered for at least this long after it began.
+	transactionOutcomeLifeMs = 24 * 3600_000
 
-	// spillPrefix begins no ref that a client can use, since a spill is only a part of its commit until its gateway says.
-	spillPrefix = names.SpillPrefix
+	// implicitPrefix begins no ref that a client can use, since an implicit transaction is only a part of its commit until its gateway says.
+	implicitPrefix = names.ImplicitPrefix
 
 	// A ref is 40 bits: its transaction's number, multiplied so that neighbours look unlike and a slip of
 	// the hand finds none, plus the namespace's salt. These two are each other's inverses, modulo 2^40.
@@ -100,8 +100,8 @@ func (s step) begin(begin *pb.Begin) *pb.Result {
 	}
 	s.Header.TransactionsBegun++
 	prefix := names.TransactionPrefix
-	if begin.Kind == pb.Transaction_KIND_SPILL {
-		prefix = spillPrefix
+	if begin.Kind == pb.Transaction_KIND_IMPLICIT {
+		prefix = implicitPrefix
 	}
 	t := &pb.Transaction{
 		Ref: refOf(s.Header, prefix, s.Header.TransactionsBegun), Kind: begin.Kind, Base: base, Pinned: []uint64{base},
@@ -172,31 +172,31 @@ func (s step) open(lease *pb.Lease, base uint64) *pb.Result {
 		t.Refusals = &pb.Refusals{}
 	}
 	s.leases.Renew(lease, s.Header.LoggedMs)
-	s.Batch.Put(schema.TextKey(schema.Fates, t.Ref), &pb.Fate{Lease: s.Index})
+	s.Batch.Put(schema.TextKey(schema.TransactionOutcomes, t.Ref), &pb.TransactionOutcome{Lease: s.Index})
 	return &pb.Result{Outcome: &varvepb.Outcome{Version: base, Transaction: t.Ref}}
 }
 
-// readFate returns what became of a transaction, and unless it is open, the error that says so. The
-// fate is nil if it is forgotten.
-func readFate(rows *tables.Reader, h *pb.Header, ref string) (*pb.Fate, error) {
-	fate := &pb.Fate{}
-	switch found, number := rows.Get(schema.TextKey(schema.Fates, ref), fate), numberOfRef(h, ref); {
+// readTransactionOutcome returns what became of a transaction, and unless it is open, the error that says so. The
+// outcome is nil if it is forgotten.
+func readTransactionOutcome(rows *tables.Reader, h *pb.Header, ref string) (*pb.TransactionOutcome, error) {
+	outcome := &pb.TransactionOutcome{}
+	switch found, number := rows.Get(schema.TextKey(schema.TransactionOutcomes, ref), outcome), numberOfRef(h, ref); {
 	case names.IsName(ref):
-		return fate, explainBranch(rows, ref, fate, found)
+		return outcome, explainBranch(rows, ref, outcome, found)
 	case !found && number == 0:
-		return fate, errs.New(errs.NotFound, "there is no transaction %.80q", ref)
+		return outcome, errs.New(errs.NotFound, "there is no transaction %.80q", ref)
 	case !found && schema.GapOfTransaction(h, number) != nil:
-		return fate, errLostTransaction(ref)
-	case !found && number <= h.FatesForgotten:
+		return outcome, errLostTransaction(ref)
+	case !found && number <= h.TransactionOutcomesForgotten:
 		return nil, errs.New(errs.NotFound, "%s began over a day ago and has ended; whether it committed is forgotten", ref)
 	case !found:
-		return fate, errExpired(ref)
-	case fate.Version != 0:
-		return fate, errs.New(errs.NotFound, "%s has committed, as version %d", ref, fate.Version)
-	case fate.Error != nil:
-		return fate, errs.New(errs.NotFound, "%s has ended: %s", ref, fate.Error.Message)
+		return outcome, errExpired(ref)
+	case outcome.Version != 0:
+		return outcome, errs.New(errs.NotFound, "%s has committed, as version %d", ref, outcome.Version)
+	case outcome.Error != nil:
+		return outcome, errs.New(errs.NotFound, "%s has ended: %s", ref, outcome.Error.Message)
 	}
-	return fate, nil
+	return outcome, nil
 }
 
 func errExpired(ref string) error {
@@ -206,8 +206,8 @@ func errExpired(ref string) error {
 // use returns an open transaction, and renews it. One that has idled too long ends here, if its leader
 // has not yet seen to that.
 func (s step) use(ref string) (*pb.Lease, error) {
-	fate, err := readFate(s.Rows, s.Header, ref)
-	lease := s.leases.Open[fate.GetLease()]
+	outcome, err := readTransactionOutcome(s.Rows, s.Header, ref)
+	lease := s.leases.Open[outcome.GetLease()]
 	if err != nil || lease == nil {
 		return nil, cmp.Or(err, errExpired(ref))
 	}
@@ -237,27 +237,27 @@ func (s step) renewTransaction(renew *pb.Renew) *pb.Result {
 // abort succeeds for any transaction that will never commit.
 func (s step) abort(abort *pb.Abort) *pb.Result {
 	ref := abort.GetTransaction()
-	fate, err := s.fateMeant(ref, abort.GetBranchId())
-	if err := s.checkMeant(ref, abort.GetBranchId(), fate, false); err != nil {
+	outcome, err := s.outcomeMeant(ref, abort.GetBranchId())
+	if err := s.checkMeant(ref, abort.GetBranchId(), outcome, false); err != nil {
 		return apply.Failed(err)
 	}
-	switch lease := s.leases.Open[fate.GetLease()]; {
+	switch lease := s.leases.Open[outcome.GetLease()]; {
 	case lease != nil && abort.ByClient && lease.Transaction.Commit == nil && len(lease.Transaction.Jobs) == 0:
 		return apply.Failed(errs.New(errs.Conflict, "%s is a commit that is still being sent, and ends if its sender stops", ref))
 	case lease != nil && abort.ByClient:
 		// Its sender would take not_found for news of its paths, and would meet unavailable by sending it all again.
 		s.discard(lease, errs.New(errs.Invalid, "somebody has aborted the commit while it was being carried out; nothing was applied"))
 	case lease == nil && abort.ByClient:
-		// A spill leaves no fate, so it cannot be said that this one never committed.
+		// An implicit transaction leaves no outcome, so it cannot be said that this one never committed.
 		return apply.Failed(errs.New(errs.NotFound, "%.80q is not under way; the log shows whether it made a version", ref))
 	case lease != nil:
 		s.discard(lease, errs.New(errs.NotFound, "it was aborted, and nothing that it wrote was applied"))
-	case fate.GetVersion() != 0:
-		return apply.Failed(errs.New(errs.Conflict, "%s has already committed, as version %d", ref, fate.Version))
-	case fate.GetCompleted() != nil:
+	case outcome.GetVersion() != 0:
+		return apply.Failed(errs.New(errs.Conflict, "%s has already committed, as version %d", ref, outcome.Version))
+	case outcome.GetCompleted() != nil:
 		return apply.Failed(err)
-	case fate.GetError() != nil:
-	case fate == nil || names.IsName(ref) || numberOfRef(s.Header, ref) == 0:
+	case outcome.GetError() != nil:
+	case outcome == nil || names.IsName(ref) || numberOfRef(s.Header, ref) == 0:
 		return apply.Failed(err)
 	}
 	return apply.Succeeded(0)
@@ -271,25 +271,25 @@ func (s step) discard(lease *pb.Lease, reason *errs.Error) {
 	if lease.Transaction.Intents > 0 {
 		s.tree.AddCleanup(schema.NumberKey(schema.Intents, lease.Id))
 	}
-	var fate *pb.Fate
+	var outcome *pb.TransactionOutcome
 	if reason != nil {
-		fate = &pb.Fate{Error: reason}
+		outcome = &pb.TransactionOutcome{Error: reason}
 	}
-	s.end(lease, fate)
+	s.end(lease, outcome)
 }
 
-// end lets go of all that a transaction holds but its intents. Only a client's has its fate remembered.
-func (s step) end(lease *pb.Lease, fate *pb.Fate) {
+// end lets go of all that a transaction holds but its intents. Only a client's has its outcome remembered.
+func (s step) end(lease *pb.Lease, outcome *pb.TransactionOutcome) {
 	t := lease.Transaction
 	s.dismissWaiter(t)
 	s.expireUploadsInto(t.Ref)
-	if fate != nil && t.Kind == pb.Transaction_KIND_LONG {
+	if outcome != nil && t.Kind == pb.Transaction_KIND_LONG {
 		if t.Branch && !s.LoggedBefore(apply.Format4) {
-			s.noteEnd(fate, lease.Id)
+			s.noteEnd(outcome, lease.Id)
 		}
-		s.Batch.Put(schema.TextKey(schema.Fates, t.Ref), fate)
+		s.Batch.Put(schema.TextKey(schema.TransactionOutcomes, t.Ref), outcome)
 	} else {
-		s.Batch.Delete(schema.TextKey(schema.Fates, t.Ref))
+		s.Batch.Delete(schema.TextKey(schema.TransactionOutcomes, t.Ref))
 	}
 	for i, version := range t.Pinned {
 		s.tree.Unpin(version, i == 0 && t.Kind != pb.Transaction_KIND_READ_ONLY)
@@ -305,15 +305,15 @@ func without(leases []uint64, lease uint64) []uint64 {
 	return slices.DeleteFunc(leases, func(id uint64) bool { return id == lease })
 }
 
-// forgetFates deletes the fates of the transactions that began over a day ago and have ended.
-func (s step) forgetFates(b apply.Budget) {
-	for h := s.Header; h.FatesForgotten < h.FatesOld && !b.Spent(); {
-		h.FatesForgotten++
-		if gap := schema.GapOfTransaction(h, h.FatesForgotten); gap != nil {
-			h.FatesForgotten = gap.ResumedTransaction
+// forgetTransactionOutcomes deletes the outcomes of the transactions that began over a day ago and have ended.
+func (s step) forgetTransactionOutcomes(b apply.Budget) {
+	for h := s.Header; h.TransactionOutcomesForgotten < h.TransactionOutcomesOld && !b.Spent(); {
+		h.TransactionOutcomesForgotten++
+		if gap := schema.GapOfTransaction(h, h.TransactionOutcomesForgotten); gap != nil {
+			h.TransactionOutcomesForgotten = gap.ResumedTransaction
 		}
-		key, fate := schema.TextKey(schema.Fates, refOf(h, names.TransactionPrefix, h.FatesForgotten)), &pb.Fate{}
-		if s.Rows.Get(key, fate) && fate.Lease == 0 {
+		key, outcome := schema.TextKey(schema.TransactionOutcomes, refOf(h, names.TransactionPrefix, h.TransactionOutcomesForgotten)), &pb.TransactionOutcome{}
+		if s.Rows.Get(key, outcome) && outcome.Lease == 0 {
 			s.Batch.Delete(key)
 		}
 	}
@@ -327,12 +327,12 @@ func errBusy(ref string) error {
 
 // readTransaction returns an open transaction's lease from the rows, for a query.
 func readTransaction(rows *tables.Reader, h *pb.Header, ref string) (*pb.Lease, error) {
-	fate, err := readFate(rows, h, ref)
+	outcome, err := readTransactionOutcome(rows, h, ref)
 	lease := &pb.Lease{}
 	switch {
 	case err != nil:
 		return nil, err
-	case !rows.Get(schema.NumberKey(schema.Leases, fate.Lease), lease):
+	case !rows.Get(schema.NumberKey(schema.Leases, outcome.Lease), lease):
 		return nil, errExpired(ref)
 	case len(lease.Transaction.GetJobs()) > 0:
 		return nil, errBusy(ref)
@@ -348,7 +348,7 @@ func DescribeTransaction(lease *pb.Lease, loggedMs uint64) *varvepb.Transaction 
 		state = "upload"
 	case t.GetKind() == pb.Transaction_KIND_READ_ONLY:
 		state = "read-only"
-	case t.GetCommit() != nil || t.GetKind() == pb.Transaction_KIND_SPILL:
+	case t.GetCommit() != nil || t.GetKind() == pb.Transaction_KIND_IMPLICIT:
 		state = "committing"
 	}
 	lifeMs := lease.LifeMs

@@ -54,11 +54,11 @@ func (s step) complete(o *pb.Object, version uint64) {
 	if o == nil {
 		return
 	}
-	fate, _ := readFate(s.Rows, s.Header, o.Upload)
-	lease := s.leases.Open[fate.GetLease()]
+	outcome, _ := readTransactionOutcome(s.Rows, s.Header, o.Upload)
+	lease := s.leases.Open[outcome.GetLease()]
 	u := lease.Transaction.Upload
 	s.tree.AddCleanup(schema.NumberKey(schema.Intents, lease.Id))
-	s.end(lease, &pb.Fate{
+	s.end(lease, &pb.TransactionOutcome{
 		Error:     errs.New(errs.NotFound, "it was completed"),
 		Completed: &pb.Completion{Upload: &pb.Upload{Path: u.Path, Transaction: u.Transaction}, Object: o, Version: version},
 	})
@@ -124,8 +124,8 @@ func (s step) lifeOf(begin *pb.Begin) (lifeMs uint64, err error) {
 }
 
 func (q query) listParts(ref string, asked *pb.ListParts) error {
-	if fate, _ := readFate(q.rows, q.header, ref); fate.GetCompleted() != nil {
-		q.answer.Objects = &pb.Listing{Upload: fate.Completed.Upload, Completed: fate.Completed}
+	if outcome, _ := readTransactionOutcome(q.rows, q.header, ref); outcome.GetCompleted() != nil {
+		q.answer.Objects = &pb.Listing{Upload: outcome.Completed.Upload, Completed: outcome.Completed}
 		return nil
 	}
 	lease, err := readTransaction(q.rows, q.header, ref)

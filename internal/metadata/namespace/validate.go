@@ -127,7 +127,7 @@ func (s step) checkClaim(l *pb.StagedCommit, lease *pb.Lease, shallow bool, b ap
 	look := func(path string, then, now *pb.File) {
 		switch {
 		case then.GetBirth() == now.GetBirth() && (now != nil || !s.changedSince(t.Base, path)):
-		case t.Kind == pb.Transaction_KIND_SPILL:
+		case t.Kind == pb.Transaction_KIND_IMPLICIT:
 			markStale(l, path)
 		case shallow && arrays.liesBeneath(l.Claim, path):
 		case guard:
@@ -178,7 +178,7 @@ func (s step) changedSince(base uint64, path string) bool {
 
 // meetStagedCommit comes before any other commit's change to a path. If the staged commit has its version, its own change
 // to the path goes into the tables first. If it is being checked, what the check has passed must stay true, so that its
-// last entry has nothing left to look for: a spill notes the path as stale, and for a long transaction it is contested.
+// last entry has nothing left to look for: an implicit transaction notes the path as stale, and for a long transaction it is contested.
 func (s step) meetStagedCommit(path string, before, after *pb.File) {
 	l := s.Header.StagedCommit
 	if l == nil {

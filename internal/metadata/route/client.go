@@ -23,7 +23,7 @@ import (
 )
 
 // Client reaches the groups from any node. Every call ends within a few seconds, or about SlowTimeout if a
-// replica is at work on it. A query may take longer once others like it have failed for that (patience.go).
+// replica is at work on it. A query may take longer once others like it have failed for that (timeout.go).
 type Client struct {
 	net     *transport.Net
 	maps    *cluster.Cache
@@ -112,7 +112,7 @@ func (c *Client) queryReplica(ctx context.Context, ns *clusterpb.Namespace, repl
 	s := c.search(KindQuery, request, ns.Name, nil)
 	s.asked, s.question = consensus.ReplicaID(replica), query
 	defer s.dropLate()
-	reply, err := s.ask(ctx, c.Patience(ns, query, Timeout))
+	reply, err := s.ask(ctx, c.Timeout(ns, query, Timeout))
 	s.noteOutlasted()
 	if err != nil || reply.Elsewhere {
 		return nil, errs.New(errs.Unavailable, "replica %v of namespace %s gave no answer: %v", s.asked, ns.Name, cmp.Or(err, consensus.ErrNoGroup))

@@ -11,8 +11,8 @@ import (
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 )
 
-// presentPatience is how long a silent node holds up another that would give up its replicas.
-const presentPatience = time.Second
+// presentTimeout is how long a silent node holds up another that would give up its replicas.
+const presentTimeout = time.Second
 
 // NeededNow names a group that would have no majority without a node among the voters that answer now, or returns "".
 // A mark comes seconds after a death, and to give up a replica cannot be undone.
@@ -22,7 +22,7 @@ func (c *Client) NeededNow(m *cluster.Map, node *clusterpb.Node) string {
 	present := map[uint32]bool{}
 	for _, peer := range Fellows(m, cluster.Peer(node)) {
 		calls.Add(1)
-		c.net.Go(peer, transport.Control, KindPresent, transport.Raw(nil), presentPatience, func(_ []byte, err error) {
+		c.net.Go(peer, transport.Control, KindPresent, transport.Raw(nil), presentTimeout, func(_ []byte, err error) {
 			defer calls.Done()
 			mu.Lock()
 			defer mu.Unlock()

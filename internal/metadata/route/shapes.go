@@ -65,16 +65,16 @@ func FitsQuery(answer *pb.Answer, query *pb.Query) bool {
 	case *pb.Query_ListReferences:
 		page := answer.References
 		return page != nil && len(page.Paths) == len(page.Packs) && !slices.ContainsFunc(page.Packs, malformedPack) &&
-			!slices.ContainsFunc(page.Fallbacks, malformedPack) && int(page.ChangesDone) <= len(op.ListReferences.GetChanges())
+			!slices.ContainsFunc(page.PreviousCopies, malformedPack) && int(page.ChangesDone) <= len(op.ListReferences.GetChanges())
 	case *pb.Query_Census:
 		return answer.Counted != nil && !slices.ContainsFunc(answer.Counted.Schemes, func(s *block.Scheme) bool { return !block.ValidScheme(s) })
 	case *pb.Query_ListHeld:
 		return answer.Held != nil && !slices.ContainsFunc(answer.Held.Packs, malformedPack) &&
-			(answer.Held.Fallbacks == nil || fitsFallbacks(answer.Held.Fallbacks))
+			(answer.Held.PreviousCopies == nil || fitsPreviousCopies(answer.Held.PreviousCopies))
 	case *pb.Query_Inspect:
 		return answer.Inspection != nil && !slices.ContainsFunc(answer.Inspection.Needs, malformedNeed)
 	case *pb.Query_Survey:
-		if op.Survey != nil && op.Survey.Fallbacks != nil && !fitsFallbacks(answer.Fallbacks) {
+		if op.Survey != nil && op.Survey.PreviousCopies != nil && !fitsPreviousCopies(answer.PreviousCopies) {
 			return false
 		}
 		return !slices.ContainsFunc(answer.Places, malformedPlace) && (op.Survey.GetWeak() == nil || fitsPlaces(answer.Weak, len(answer.Places))) &&
@@ -87,8 +87,8 @@ func fitsPlaces(weak *pb.Weak, places int) bool {
 	return weak != nil && len(weak.Schemes) == places && !slices.ContainsFunc(weak.Schemes, func(s *block.Scheme) bool { return !block.ValidScheme(s) })
 }
 
-func fitsFallbacks(page *pb.Fallbacks) bool {
-	return page != nil && !slices.ContainsFunc(page.Successors, malformedPack) && !slices.ContainsFunc(page.Found, func(f *pb.Fallbacks_Found) bool {
+func fitsPreviousCopies(page *pb.PreviousCopies) bool {
+	return page != nil && !slices.ContainsFunc(page.Successors, malformedPack) && !slices.ContainsFunc(page.Found, func(f *pb.PreviousCopies_Found) bool {
 		return len(f.Places) > 0 && len(f.Successors) != len(f.Places) || slices.ContainsFunc(f.Places, malformedPlace) ||
 			slices.ContainsFunc(f.Successors, func(i uint32) bool { return int(i) >= len(page.Successors) })
 	})
@@ -111,7 +111,7 @@ func coversRange(found *pb.Located, asked *pb.Locate) bool {
 	if found.GetFile() == nil || slices.ContainsFunc(found.Places, malformedPlace) {
 		return false
 	}
-	if slices.ContainsFunc(found.Fallbacks, malformedPlace) {
+	if slices.ContainsFunc(found.PreviousCopies, malformedPlace) {
 		return false
 	}
 	size := found.File.Size

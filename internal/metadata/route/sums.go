@@ -27,7 +27,7 @@ func sumOfFixed(answer *pb.Answer) uint64 {
 		if found == nil {
 			continue
 		}
-		found.Expires, found.Fallbacks = false, nil
+		found.Expires, found.PreviousCopies = false, nil
 		for _, place := range found.Places {
 			place.Pack, place.Offset, place.SliceHashes = nil, 0, nil
 		}

@@ -38,6 +38,6 @@ func encodeInto(data []byte, m Encodable) []byte {
 func StoreOf(node *clusterpb.Node) *pb.Store {
 	return &pb.Store{
 		Node: node.Id, Incarnation: node.Incarnation, Zone: node.Zone, Machine: node.Machine, Absent: !node.Store, Epoch: cluster.FateEpoch(node),
-		Down: node.Down || node.StoreDead, WrittenOff: node.WrittenOff || node.StoreDead, Draining: node.Draining, Crashes: node.Crashes, Cell: node.Cell,
+		Down: node.Down || node.StoreDead, DeclaredDead: node.DeclaredDead || node.StoreDead, Draining: node.Draining, Crashes: node.Crashes, Cell: node.Cell,
 	}
 }

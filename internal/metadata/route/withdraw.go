@@ -20,8 +20,8 @@ import (
 // It keeps that in memory, since after a restart it vouches for nothing until it has all that was removed by then (consensus.MayLack).
 
 const (
-	// withdrawPatience is how long a removal waits for its replicas, before it says that it does not know.
-	withdrawPatience = 2 * AttemptTimeout
+	// withdrawTimeout is how long a removal waits for its replicas, before it says that it does not know.
+	withdrawTimeout = 2 * AttemptTimeout
 	// relayAfter spares the other nodes, if the replica answers as it should.
 	relayAfter = 100 * time.Millisecond
 )
@@ -35,7 +35,7 @@ func (c *Client) Withdraw(ctx context.Context, ns *clusterpb.Namespace, snapshot
 	}
 	slices.Sort(replicas)
 	replicas = slices.Compact(replicas)
-	ctx, cancel := context.WithTimeout(ctx, withdrawPatience)
+	ctx, cancel := context.WithTimeout(ctx, withdrawTimeout)
 	defer cancel()
 	var tellings sync.WaitGroup
 	for i, replica := range replicas {
@@ -53,7 +53,7 @@ func (c *Client) Withdraw(ctx context.Context, ns *clusterpb.Namespace, snapshot
 	return slices.DeleteFunc(replicas, func(replica uint64) bool { return replica == 0 })
 }
 
-// givenUp reports whether a replica is known to serve no more. That it has been replaced, or its node written off, is not
+// givenUp reports whether a replica is known to serve no more. That it has been replaced, or its node declared dead, is not
 // enough: the node may be cut off, and know nothing of that.
 func givenUp(m *cluster.Map, group uint64, id consensus.ReplicaID) bool {
 	return m.Left(group, id) && !m.Former(group, id) || m.Lost(group, id)

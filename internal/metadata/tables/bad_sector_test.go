@@ -39,7 +39,7 @@ func TestAScrubTakesABadSectorForDamage(t *testing.T) {
 func TestAScrubWaitsForAReadErrorToLast(t *testing.T) {
 	t.Parallel()
 	disk, found := &disktest.BadSector{FS: vfs.NewMem()}, make(chan Damage, 8)
-	db := open(t, Options{FS: disk, Damaged: func(d Damage) { found <- d }, ReadPatience: time.Hour})
+	db := open(t, Options{FS: disk, Damaged: func(d Damage) { found <- d }, ReadTimeout: time.Hour})
 	path := db.disk.manifest.Load().name
 	scrub := func(spoiled string) error {
 		disk.Spoil(spoiled, 0)

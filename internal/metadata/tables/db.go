@@ -85,8 +85,8 @@ type DB struct {
 	// sharesLookups has a batch keep one iterator for its lookups. It is a field so that tests can try both ways in any build.
 	sharesLookups bool
 
-	readPatience time.Duration
-	unreadable   sync.Map // path → the time.Time since which scrubs have failed to read it
+	readTimeout time.Duration
+	unreadable  sync.Map // path → the time.Time since which scrubs have failed to read it
 }
 
 // Operations counts what has reached Pebble: lookups and cursor moves, and rows put or deleted.
@@ -104,8 +104,8 @@ type Options struct {
 	Failed func(error)
 	// Damaged, if set, is called whenever a read or a scrub meets a damaged file. It must not block.
 	Damaged func(Damage)
-	// ReadPatience is how long scrubs must have failed to read a file before that counts as damage.
-	ReadPatience time.Duration
+	// ReadTimeout is how long scrubs must have failed to read a file before that counts as damage.
+	ReadTimeout time.Duration
 	// MemoryBytes is about the most that the tables keep in memory. It is taken only as rows are written and read.
 	// 0 means DefaultMemoryBytes.
 	MemoryBytes int64
@@ -126,7 +126,7 @@ func Open(o Options) (*DB, error) {
 	}
 	fenced := &fence{FS: o.FS}
 	o.FS = fenced
-	db := &DB{disk: newDisk(o), fence: fenced, dir: o.Dir, unordered: o.Unordered, readPatience: o.ReadPatience, sharesLookups: tablesOpenSlowly}
+	db := &DB{disk: newDisk(o), fence: fenced, dir: o.Dir, unordered: o.Unordered, readTimeout: o.ReadTimeout, sharesLookups: tablesOpenSlowly}
 	db.scratch.New = func() any { return newScratch() }
 	db.lookups.New = func() any { return &lookups{} }
 	memoryBytes := cmp.Or(o.MemoryBytes, DefaultMemoryBytes)

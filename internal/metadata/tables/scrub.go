@@ -57,7 +57,7 @@ func (db *DB) blameLasting(path string, check func() error) error {
 	}
 	if !errors.Is(err, syscall.EIO) {
 		db.unreadable.Delete(path)
-	} else if since, _ := db.unreadable.LoadOrStore(path, time.Now()); time.Since(since.(time.Time)) >= db.readPatience {
+	} else if since, _ := db.unreadable.LoadOrStore(path, time.Now()); time.Since(since.(time.Time)) >= db.readTimeout {
 		return fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
 	return Blame(err)

@@ -17,12 +17,12 @@ import (
 
 const (
 	// A store that is silent for this long about a new pack's shard has it sent elsewhere.
-	receiptPatience = 3 * time.Second
+	receiptTimeout = 3 * time.Second
 	// Once every pack is known to be readable, the other stores get this long to tell of what they lack, unless they seem dead.
-	stragglerPatience = 100 * time.Millisecond
-	busyStorePause    = 20 * time.Millisecond
-	// backlogPatience lets one disk read a whole block for each of the large commits that a namespace can have waiting.
-	backlogPatience = 5 * time.Minute
+	stragglerTimeout = 100 * time.Millisecond
+	busyStorePause   = 20 * time.Millisecond
+	// backlogTimeout lets one disk read a whole block for each of the large commits that a namespace can have waiting.
+	backlogTimeout = 5 * time.Minute
 	// maxVerifiedBytes bounds what one call has a store read, beyond its first shard.
 	maxVerifiedBytes = 8 << 20
 )
@@ -60,7 +60,7 @@ func (s *Standing) Lacking(namespace uint64) (names []block.ShardName) {
 
 // ConfirmReceipts asks the stores whether they still have every shard of some new packs.
 func (p *Packs) ConfirmReceipts(ctx context.Context, namespace uint64, packs []*blockpb.Pack) []Standing {
-	return p.newInquiry(allIn(namespace), packs, nil).run(ctx, receiptPatience, (*Standing).Whole)
+	return p.newInquiry(allIn(namespace), packs, nil).run(ctx, receiptTimeout, (*Standing).Whole)
 }
 
 // ConfirmPromptReceipts is ConfirmReceipts, but waits for the last stores only about as long as it would take to write their packs again.
@@ -73,9 +73,9 @@ func (p *Packs) ConfirmPromptReceipts(ctx context.Context, namespace uint64, pac
 				bytes += int(packs[i].Size)
 			}
 		}
-		return stragglerPatience + patiencePerLag*time.Since(began) + transferTime(2*bytes, fairBytesPerSecond)
+		return stragglerTimeout + timeoutPerLag*time.Since(began) + transferTime(2*bytes, fairBytesPerSecond)
 	}
-	return in.run(ctx, receiptPatience, (*Standing).Readable)
+	return in.run(ctx, receiptTimeout, (*Standing).Readable)
 }
 
 // ConfirmAgain is ConfirmReceipts for packs whose commit has had to wait, and has the stores read the first of them as ConfirmReadable does.
@@ -84,8 +84,8 @@ func (p *Packs) ConfirmPromptReceipts(ctx context.Context, namespace uint64, pac
 func (p *Packs) ConfirmAgain(ctx context.Context, namespace uint64, packs []*blockpb.Pack, readBytes int) []Standing {
 	spans, bytes := wholeShards(packs, readBytes)
 	in := p.newInquiry(allIn(namespace), packs, spans)
-	in.forStragglers = func() time.Duration { return receiptPatience + transferTime(bytes, fairBytesPerSecond) }
-	return in.run(ctx, readingPatience(bytes), (*Standing).Readable)
+	in.forStragglers = func() time.Duration { return receiptTimeout + transferTime(bytes, fairBytesPerSecond) }
+	return in.run(ctx, readingTimeout(bytes), (*Standing).Readable)
 }
 
 // ConfirmReadable asks the stores about some packs, and waits for no more of them than it takes to read each. They also read
@@ -96,9 +96,9 @@ func (p *Packs) ConfirmReadable(ctx context.Context, namespace uint64, packs []*
 
 // AwaitReadable is ConfirmReadable for a caller who can wait for stores that are alive and busy. A store goes on with a question
 // that has been given up, so many large commits that gave up together, and began again, would keep each other from ever ending.
-// It gives up after their silence, or if that is 0 after backlogPatience.
+// It gives up after their silence, or if that is 0 after backlogTimeout.
 func (p *Packs) AwaitReadable(ctx context.Context, namespace uint64, packs []*blockpb.Pack, readBytes int, silence time.Duration) []Standing {
-	return p.confirmReadable(ctx, allIn(namespace), packs, readBytes, cmp.Or(silence, backlogPatience))
+	return p.confirmReadable(ctx, allIn(namespace), packs, readBytes, cmp.Or(silence, backlogTimeout))
 }
 
 // ReadBack is ConfirmReadable, of every byte, for packs that each have their own namespace.
@@ -115,7 +115,7 @@ func (p *Packs) confirmReadable(ctx context.Context, ownerOf owners, packs []*bl
 	spans, bytes := wholeShards(packs, readBytes)
 	in := p.newInquiry(ownerOf, packs, spans)
 	in.forLiving, in.hurried = forLiving, !p.unhurried
-	return in.run(ctx, readingPatience(bytes), (*Standing).Readable)
+	return in.run(ctx, readingTimeout(bytes), (*Standing).Readable)
 }
 
 // wholeShards returns a span for each pack, and the size of the packs whose spans are not empty. Those are the first, until they add up to readBytes.
@@ -130,7 +130,7 @@ func wholeShards(packs []*blockpb.Pack, readBytes int) (spans []*storepb.Span, b
 	return spans, bytes
 }
 
-func readingPatience(bytes int) time.Duration { return min(patienceFor(bytes), 2*basePatience) }
+func readingTimeout(bytes int) time.Duration { return min(timeoutFor(bytes), 2*baseTimeout) }
 
 // Verify has the stores read their parts of some blocks, and reports for each whether all of them are sound. Those that
 // it has had no time for are not.
@@ -139,10 +139,10 @@ func (p *Packs) Verify(ctx context.Context, namespace uint64, places []*blockpb.
 	for i, place := range places {
 		packs[i], spans[i], bytes = place.Pack, spanIn(place.Pack, place.Offset, place.Block.Size), bytes+int(place.Block.Size)
 	}
-	patience := min(receiptPatience+transferTime(bytes, fairBytesPerSecond/2), 2*basePatience)
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	timeout := min(receiptTimeout+transferTime(bytes, fairBytesPerSecond/2), 2*baseTimeout)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	for i, standing := range p.newInquiry(allIn(namespace), packs, spans).run(ctx, patience, (*Standing).Whole) {
+	for i, standing := range p.newInquiry(allIn(namespace), packs, spans).run(ctx, timeout, (*Standing).Whole) {
 		sound = append(sound, standing.Whole())
 		for place, shard := range packs[i].Shards {
 			if standing.lacking.has(place) {
@@ -168,7 +168,7 @@ type inquiry struct {
 	standings []Standing
 	questions map[transport.Peer][]*question
 	count     int
-	// forLiving takes the place of a shorter patience while a store that has yet to answer seems alive.
+	// forLiving takes the place of a shorter timeout while a store that has yet to answer seems alive.
 	forLiving time.Duration
 	// hurried says that stores which are known to be slow are not among the stragglers that it waits for.
 	hurried bool
@@ -196,7 +196,7 @@ type shardAt struct{ pack, place int }
 
 func (p *Packs) newInquiry(ownerOf owners, packs []*blockpb.Pack, spans []*storepb.Span) *inquiry {
 	in := &inquiry{Packs: p, standings: make([]Standing, len(packs)), questions: map[transport.Peer][]*question{}}
-	in.forStragglers = func() time.Duration { return stragglerPatience }
+	in.forStragglers = func() time.Duration { return stragglerTimeout }
 	m := p.maps.Map()
 	for i, pack := range packs {
 		in.standings[i].pack = pack
@@ -227,10 +227,10 @@ func (in *inquiry) questionFor(to transport.Peer) *question {
 }
 
 // run asks all stores at once. It ends when all have answered or the time is up, or soon after every pack stands well enough.
-func (in *inquiry) run(ctx context.Context, patience time.Duration, enough func(*Standing) bool) []Standing {
+func (in *inquiry) run(ctx context.Context, timeout time.Duration, enough func(*Standing) bool) []Standing {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	timeUp, heard := time.NewTimer(patience), time.Now()
+	timeUp, heard := time.NewTimer(timeout), time.Now()
 	defer timeUp.Stop()
 	answered, awaited := make(chan *question, in.count), 0
 	for to, questions := range in.questions {
@@ -255,16 +255,16 @@ func (in *inquiry) run(ctx context.Context, patience time.Duration, enough func(
 			if in.note(q); q.awaited {
 				awaited--
 			}
-			// A store looks at each shard on its disk, and may have to seek for it, so the patience is for one question.
+			// A store looks at each shard on its disk, and may have to seek for it, so the timeout is for one question.
 			if q.err == nil {
-				timeUp.Reset(patience)
+				timeUp.Reset(timeout)
 				heard = time.Now()
 			}
 		case <-timeUp.C:
 			if time.Since(heard) >= in.forLiving || !in.anyAtWork() {
 				return in.standings
 			}
-			timeUp.Reset(patience)
+			timeUp.Reset(timeout)
 		case <-stragglers:
 			return in.standings
 		case <-ctx.Done():

@@ -16,7 +16,7 @@ func (p *Packs) Copy(ctx context.Context, namespace uint64, pack *blockpb.Pack, 
 		return nil
 	}
 	r, shardBytes := p.newReader(namespace, pack), block.ShardBytes(pack.Scheme, int(pack.Size))
-	ctx, cancel := context.WithTimeout(ctx, patienceFor(shardBytes*len(places)))
+	ctx, cancel := context.WithTimeout(ctx, timeoutFor(shardBytes*len(places)))
 	defer cancel()
 	for _, place := range places {
 		if r.prospect(int(place)) != sound {

@@ -139,7 +139,7 @@ func (b *batch) fetch(ctx context.Context) {
 	work.SetLimit(readsAtOnce)
 	for from, ranges := range b.ranges {
 		work.Go(func() error {
-			b.stores.GetMany(ctx, from, ranges, basePatience/patiencePerLag)
+			b.stores.GetMany(ctx, from, ranges, baseTimeout/timeoutPerLag)
 			return nil
 		})
 	}

@@ -24,7 +24,7 @@ import (
 
 const (
 	// How long stores get to answer: this much, and the time that the bytes take on a very crowded link.
-	basePatience          = 8 * time.Second
+	baseTimeout           = 8 * time.Second
 	slowestBytesPerSecond = 4 << 20
 
 	// Rebuilding draws on a pool of its own. Readers already hold buffers of the shared pool, so waiting
@@ -67,8 +67,8 @@ func NewUnhurried(net *transport.Net, maps *cluster.Cache) *Packs {
 	return p
 }
 
-func patienceFor(bytes int) time.Duration {
-	return basePatience + transferTime(bytes, slowestBytesPerSecond)
+func timeoutFor(bytes int) time.Duration {
+	return baseTimeout + transferTime(bytes, slowestBytesPerSecond)
 }
 
 // transferTime divides first. An upload may have terabytes, and bytes times nanoseconds overflow at 8.6 GiB.
@@ -88,7 +88,7 @@ func (p *Packs) Rewrite(ctx context.Context, namespace uint64, old *blockpb.Pack
 	if err := checkContents(pack, size); err != nil {
 		return nil, err
 	}
-	waiting, cancel := context.WithTimeout(ctx, basePatience)
+	waiting, cancel := context.WithTimeout(ctx, baseTimeout)
 	buffer, err := p.buffers.Get(waiting, block.CodedBytes(scheme, size))
 	cancel()
 	if err != nil {

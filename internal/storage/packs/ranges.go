@@ -27,8 +27,9 @@ func (p *Packs) RangesRead(namespace uint64, packs []*blockpb.Pack, ranges []uin
 	return p.RangesReadInto(nil, namespace, packs, ranges, nil)
 }
 
-// RangesReadInto also tells a word, unless that is nil, which stores have read them. Each pack has the path of a file that needs it.
-func (p *Packs) RangesReadInto(w *Word, namespace uint64, packs []*blockpb.Pack, ranges []uint32, paths []string) bool {
+// RangesReadInto also tells a verification, unless that is nil, which stores have read them. Each pack has the path of a file that
+// needs it.
+func (p *Packs) RangesReadInto(w *Verification, namespace uint64, packs []*blockpb.Pack, ranges []uint32, paths []string) bool {
 	if len(packs) == 0 || len(ranges) != 2*len(packs) {
 		return false
 	}
@@ -58,7 +59,7 @@ func (p *Packs) RangesReadInto(w *Word, namespace uint64, packs []*blockpb.Pack,
 	}
 	sound := make(chan bool, len(questions))
 	for _, q := range questions {
-		p.stores.StartUnsound(q.store, q.names, q.spans, stragglerPatience, func(unsound []byte, err error) {
+		p.stores.StartUnsound(q.store, q.names, q.spans, stragglerTimeout, func(unsound []byte, err error) {
 			if errors.Is(err, context.DeadlineExceeded) {
 				p.laggards.add(q.store.Node)
 			}

@@ -21,8 +21,8 @@ const (
 	maxStripeWindowBytes = 18 << 20
 
 	// The search for shards that match a hash covers all 130 ways to leave out up to three of nine.
-	maxSearches       = 256
-	patiencePerSearch = 4
+	maxSearches      = 256
+	timeoutPerSearch = 4
 )
 
 // shardSet has a bit for each shard of a pack.
@@ -87,7 +87,7 @@ func (r *reader) haveChecked(shard *blockpb.Shard, span *storepb.Span) {
 		return
 	}
 	name := block.NameOf(r.namespace, r.pack, shard)
-	r.stores.StartUnsound(holder(shard), name.Append(nil), []*storepb.Span{span}, patienceFor(int(span.Length)), func(unsound []byte, err error) {
+	r.stores.StartUnsound(holder(shard), name.Append(nil), []*storepb.Span{span}, timeoutFor(int(span.Length)), func(unsound []byte, err error) {
 		if err == nil && len(unsound) > 0 {
 			r.faults.note(name)
 		}
@@ -234,7 +234,7 @@ func (r *reader) best(except shardSet) (best int, ok bool) {
 // search follows a read that failed its hash. Some shard that it used is wrong despite its checksums, and
 // nothing says which, so it reads again without each in turn, then without two, and so on.
 func (r *reader) search(ctx context.Context, place *blockpb.Place, offset int, into []byte) error {
-	ctx, cancel := context.WithTimeout(ctx, patiencePerSearch*patienceFor(len(into)))
+	ctx, cancel := context.WithTimeout(ctx, timeoutPerSearch*timeoutFor(len(into)))
 	defer cancel()
 	var queue []shardSet
 	var doubt error

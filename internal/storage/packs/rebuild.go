@@ -154,7 +154,7 @@ func (p *Packs) Send(ctx context.Context, namespace uint64, receipts []*blockpb.
 		case receipt.GetReplacement() == nil || receipt.Incarnation == 0:
 			failures[i] = errs.New(errs.Invalid, "each shard to send needs an ID of its own and an incarnation of a store")
 		case len(shards[i]) > store.SmallBytes || ctx.Err() != nil:
-			p.stores.Start(ctx, holder(receipt), name(i), shards[i], patienceFor(len(shards[i])*len(shards)), settle(i))
+			p.stores.Start(ctx, holder(receipt), name(i), shards[i], timeoutFor(len(shards[i])*len(shards)), settle(i))
 		default:
 			small[holder(receipt)] = append(small[holder(receipt)], i)
 		}
@@ -166,7 +166,7 @@ func (p *Packs) Send(ctx context.Context, namespace uint64, receipts []*blockpb.
 				i := rest[len(puts)]
 				puts, bytes = append(puts, store.Put{Name: name(i), Data: shards[i]}), bytes+len(shards[i])
 			}
-			p.stores.StartAll(to, puts, patienceFor(store.SmallBytes), settle(rest[:len(puts)]...))
+			p.stores.StartAll(to, puts, timeoutFor(store.SmallBytes), settle(rest[:len(puts)]...))
 			rest = rest[len(puts):]
 		}
 	}

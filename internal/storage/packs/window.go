@@ -12,7 +12,7 @@ import (
 )
 
 // However slow fetches have been, a window leaves time for this many rounds of hedging.
-const hedgesPerPatience = 8
+const hedgesPerTimeout = 8
 
 // window gets pieces of data shards that lie within one range of offsets. It fetches each straight into its
 // place. If one fails or is late, it also fetches the whole range of enough shards to rebuild it, and takes
@@ -74,7 +74,7 @@ func (r *reader) newWindow(pieces []piece) *window {
 
 func (w *window) fill(ctx context.Context) error {
 	cancel := func() {}
-	if w.deadline = time.Now().Add(patienceFor(w.bytes * w.data)); w.bytes > store.SmallBytes {
+	if w.deadline = time.Now().Add(timeoutFor(w.bytes * w.data)); w.bytes > store.SmallBytes {
 		ctx, cancel = context.WithDeadline(ctx, w.deadline) // Only a stream needs one.
 	}
 	err := w.gather(ctx)
@@ -143,7 +143,7 @@ func (w *window) bytesAtOnce() int {
 }
 
 func (w *window) hedgeDelay() time.Duration {
-	return min(w.readPace.hedgeDelay(w.bytesAtOnce()), patienceFor(w.bytesAtOnce())/hedgesPerPatience, time.Until(w.deadline))
+	return min(w.readPace.hedgeDelay(w.bytesAtOnce()), timeoutFor(w.bytesAtOnce())/hedgesPerTimeout, time.Until(w.deadline))
 }
 
 func (w *window) fetch(ctx context.Context, p piece, direct bool) {

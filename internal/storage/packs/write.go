@@ -22,12 +22,12 @@ import (
 
 const (
 	// Once a third of the receipts are in, a send lags after this long, a few times what they took, and the time
-	// that its bytes need on a fair link. Until then it lags after a part of the write's patience.
+	// that its bytes need on a fair link. Until then it lags after a part of the write's timeout.
 	minLag             = 100 * time.Millisecond
 	minSmallLag        = 10 * time.Millisecond
 	lagFactor          = 3
 	fairBytesPerSecond = 64 << 20
-	patiencePerLag     = 4
+	timeoutPerLag      = 4
 
 	// maxSharedBytes bounds the packs that share their messages.
 	maxSharedBytes = 2 << 20
@@ -208,8 +208,8 @@ func (w *write) store(ctx context.Context) error {
 	if err := w.encode(); err != nil {
 		return errs.From(err, errs.Invalid)
 	}
-	patience := patienceFor(w.shardBytes * w.width)
-	w.deadline, w.lagAfter = time.Now().Add(patience), patience/patiencePerLag
+	timeout := timeoutFor(w.shardBytes * w.width)
+	w.deadline, w.lagAfter = time.Now().Add(timeout), timeout/timeoutPerLag
 	w.sends, w.winners = make([][]*send, w.width), make([]*send, w.width)
 	w.outcomes = make(chan outcome, w.width*maxPendingPerShard)
 

@@ -24,7 +24,7 @@ func TestAnIndexWithABadSectorIsRebuilt(t *testing.T) {
 	if len(r.unavailable()) == 0 {
 		t.Fatal("no lookup met the sector")
 	}
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	ctx, cancel := context.WithTimeout(t.Context(), timeout)
 	defer cancel()
 	go r.store.Watch(ctx)
 	if err := r.store.AwaitDamage(ctx); !errors.Is(err, ErrReopen) {

@@ -44,7 +44,7 @@ func takeSpan(asked *storepb.Lacks) (span *storepb.Span) {
 
 // unsound reports whether a shard is lacking, has been found corrupt, or proves so in a span, which may be nil. A fault is
 // remembered for as long as no row names its shard, so this covers an upload that is still under way.
-func (s *Store) unsound(q *question, name block.ShardName, span *storepb.Span) (bool, error) {
+func (s *Store) unsound(q *verifier, name block.ShardName, span *storepb.Span) (bool, error) {
 	end := int(span.GetOffset()) + int(span.GetLength())
 	if q.wantedBytes, q.checkedBytes = 0, 0; span.GetOffset() < 2*pieceBytes && end <= chunkBytes/2 {
 		q.wantedBytes = end

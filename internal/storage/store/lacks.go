@@ -22,7 +22,7 @@ const (
 )
 
 // lacks reports whether a shard is gone from the disk. One in the trash still reads, and so is not lacking.
-func (s *Store) lacks(q *question, name block.ShardName) (bool, error) {
+func (s *Store) lacks(q *verifier, name block.ShardName) (bool, error) {
 	p, found, err := q.find(name)
 	if err != nil {
 		return false, err
@@ -35,7 +35,7 @@ func (s *Store) lacks(q *question, name block.ShardName) (bool, error) {
 }
 
 // sees is has for those who will count on the shard, and so goes by the disk and not by memory. What it misses is a fault.
-func (s *Store) sees(q *question, name block.ShardName, p place) (bool, error) {
+func (s *Store) sees(q *verifier, name block.ShardName, p place) (bool, error) {
 	for {
 		putting := s.claimed(name) // A large shard gets its row before its file.
 		present, err := s.disk.holds(name, p)
@@ -63,7 +63,7 @@ func (s *Store) sees(q *question, name block.ShardName, p place) (bool, error) {
 
 // glance reports whether a record has its whole length, its header and a sound first piece. That is one read, and finds
 // a file that is gone, cut, zeros or older than the index. Rot further on is for scrubbing to find.
-func (s *Store) glance(q *question, name block.ShardName, p place) (bool, error) {
+func (s *Store) glance(q *verifier, name block.ShardName, p place) (bool, error) {
 	err := s.readFront(q, name, p)
 	if errors.Is(err, fs.ErrNotExist) || errs.Is(err, errs.NotFound) || errs.Is(err, errs.Damaged) {
 		return false, s.disk.checkMounted()
@@ -71,7 +71,7 @@ func (s *Store) glance(q *question, name block.ShardName, p place) (bool, error)
 	return err == nil, err
 }
 
-func (s *Store) readFront(q *question, name block.ShardName, p place) (err error) {
+func (s *Store) readFront(q *verifier, name block.ShardName, p place) (err error) {
 	if p.size == unknownSize {
 		if p.size, err = s.disk.sizeOfLarge(name); err != nil {
 			return err
@@ -135,12 +135,12 @@ func (s *Store) serveLacks(_ transport.Peer, request []byte, reply transport.Rep
 			return
 		}
 		defer s.leave()
-		q, slice := s.question(), background.Slice{}
+		q, slice := s.verifier(), background.Slice{}
 		defer q.close()
 		q.later = asked.Names
 		answer, lacks := &storepb.Lacking{Format: wireFormat}, s.lacks
 		if asked.Sound {
-			lacks = func(q *question, name block.ShardName) (bool, error) { return s.unsound(q, name, takeSpan(&asked)) }
+			lacks = func(q *verifier, name block.ShardName) (bool, error) { return s.unsound(q, name, takeSpan(&asked)) }
 		}
 		for encoded := range slices.Chunk(asked.Names, block.ShardNameBytes) {
 			name, _ := block.ParseShardName(encoded)

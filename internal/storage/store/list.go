@@ -128,7 +128,7 @@ func (s *Store) serveList(_ transport.Peer, request []byte, reply transport.Repl
 		}
 		var shards []Shard
 		if err == nil {
-			q := s.question()
+			q := s.verifier()
 			defer q.close()
 			shards, err = s.list(from, int(list.Limit), func(name block.ShardName, p place) (bool, error) { return s.sees(q, name, p) })
 		}

@@ -30,13 +30,13 @@ type Range struct {
 	Filled bool
 }
 
-// GetMany fills what it can of many small ranges, in few calls, each of which gets that much patience. It checks
+// GetMany fills what it can of many small ranges, in few calls, each of which gets that timeout. It checks
 // nothing, and does not say why one failed: it is for a caller that knows the hashes, and has Get to fall back on.
 // Ranges that follow each other in one shard are fetched as one.
-func (c *Client) GetMany(ctx context.Context, from transport.Peer, ranges []Range, patience time.Duration) {
+func (c *Client) GetMany(ctx context.Context, from transport.Peer, ranges []Range, timeout time.Duration) {
 	for len(ranges) > 0 {
 		request, getOf := planGets(ranges)
-		asking, cancel := context.WithTimeout(ctx, patience)
+		asking, cancel := context.WithTimeout(ctx, timeout)
 		response, err := c.net.Call(asking, from, transport.Calls, kindGetMany, request)
 		cancel()
 		var answer storepb.ManyPieces

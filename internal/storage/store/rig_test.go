@@ -22,9 +22,9 @@ import (
 )
 
 const (
-	patience = 30 * time.Second
-	small    = 40_000
-	large    = 1<<20 + 12_345
+	timeout = 30 * time.Second
+	small   = 40_000
+	large   = 1<<20 + 12_345
 )
 
 // rig is a store on one node and a client on another.
@@ -75,7 +75,7 @@ func wantCode(t testing.TB, err error, code string) {
 
 func eventually(t testing.TB, what string, holds func() bool) {
 	t.Helper()
-	for deadline := time.Now().Add(patience); !holds(); time.Sleep(time.Millisecond) {
+	for deadline := time.Now().Add(timeout); !holds(); time.Sleep(time.Millisecond) {
 		if time.Now().After(deadline) {
 			t.Fatalf("timed out waiting until %s", what)
 		}
@@ -96,7 +96,7 @@ func content(serial, size int) []byte {
 
 func (r *rig) start(serial int, data []byte) <-chan error {
 	done := make(chan error, 1)
-	r.client.Start(context.Background(), r.to, nameOf(serial), data, patience, func(err error) { done <- err })
+	r.client.Start(context.Background(), r.to, nameOf(serial), data, timeout, func(err error) { done <- err })
 	return done
 }
 
@@ -105,7 +105,7 @@ func (r *rig) put(serial, size int) error { return <-r.start(serial, content(ser
 // get fails the test if it is given wrong bytes.
 func (r *rig) get(serial int, whole []byte, offset, length int) error {
 	r.t.Helper()
-	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	got := make([]byte, length)
 	err := r.client.Get(ctx, r.to, nameOf(serial), int64(offset), got)
@@ -201,7 +201,7 @@ func bothSizes(t *testing.T, test func(t *testing.T, size int)) {
 }
 
 func (r *rig) lacks(name block.ShardName) (bool, error) {
-	q := r.store.question()
+	q := r.store.verifier()
 	defer q.close()
 	return r.store.lacks(q, name)
 }

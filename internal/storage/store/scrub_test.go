@@ -170,7 +170,7 @@ func TestAnIndexThatIsCutShortInUseAsksToBeReopened(t *testing.T) {
 	if len(r.unavailable()) == 0 {
 		t.Fatal("no lookup went to the disk")
 	}
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	ctx, cancel := context.WithTimeout(t.Context(), timeout)
 	defer cancel()
 	if err := r.store.AwaitDamage(ctx); !errors.Is(err, ErrReopen) {
 		t.Fatalf("got %v", err)

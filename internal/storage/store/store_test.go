@@ -155,7 +155,7 @@ func TestStuckReadsAreBoundedAndHoldUpNoWrite(t *testing.T) {
 	results := make(chan error, reads)
 	get := &storepb.Get{Format: wireFormat, Name: encodeName(nameOf(0)), Length: 10}
 	for range reads {
-		r.net.Go(r.to, transport.Calls, kindGet, get, patience, func(_ []byte, err error) { results <- err })
+		r.net.Go(r.to, transport.Calls, kindGet, get, timeout, func(_ []byte, err error) { results <- err })
 	}
 	wantCode(t, <-results, errs.Overloaded)
 	must(t, r.put(1, small))
@@ -280,7 +280,7 @@ func TestCancellingALargePutEndsItAndLeavesNothing(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	done := make(chan error, 1)
 	data := make([]byte, block.MaxBytes) // more than the sockets hold
-	r.client.Start(ctx, r.to, nameOf(1), data, patience, func(err error) { done <- err })
+	r.client.Start(ctx, r.to, nameOf(1), data, timeout, func(err error) { done <- err })
 	<-reached
 	cancel()
 	if <-done == nil {

@@ -119,10 +119,10 @@ func (t *tails) takeRecycled(left int) (b blank, taken bool) {
 	return b, taken
 }
 
-// each runs errand for every end, between two of its batches.
-func (t *tails) each(errand func(*tail)) {
+// each runs task for every end, between two of its batches.
+func (t *tails) each(task func(*tail)) {
 	for i := range t.ends {
-		t.ends[i].inTurn(errand)
+		t.ends[i].inTurn(task)
 	}
 }
 

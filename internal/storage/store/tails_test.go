@@ -137,7 +137,7 @@ func TestAMessageThatSpansSegmentsHasItsReceiptOnceAllOfItIsSynced(t *testing.T)
 	for _, serial := range serials {
 		shards = append(shards, Put{nameOf(serial), content(serial, small)})
 	}
-	r.client.StartAll(r.to, shards, patience, func(err error) { done <- err })
+	r.client.StartAll(r.to, shards, timeout, func(err error) { done <- err })
 	if must(t, <-done); r.segmentOf(0) == r.segmentOf(len(serials)-1) {
 		t.Fatal("all lie in one segment")
 	}

@@ -23,8 +23,8 @@ import (
 
 const (
 	// A node runs this many audits at once, and another waits so long for its turn.
-	maxAudits    = 2
-	turnPatience = 30 * time.Second
+	maxAudits   = 2
+	turnTimeout = 30 * time.Second
 	// maxLines bounds the faults, and the notes, that are put into words.
 	maxLines = 100
 )
@@ -68,7 +68,7 @@ func (s *server) serve(ctx context.Context, _ transport.Peer, header []byte, _ i
 	select {
 	case s.turns <- struct{}{}:
 		defer func() { <-s.turns }()
-	case <-time.After(turnPatience):
+	case <-time.After(turnTimeout):
 		return errs.New(errs.Overloaded, "the namespace's leader is busy with %d other audits", maxAudits)
 	case <-ctx.Done():
 		return ctx.Err()

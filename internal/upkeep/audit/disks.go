@@ -27,7 +27,7 @@ const (
 	// A store is asked for a page so often, this far apart, before it counts as silent.
 	listAttempts = 3
 	listPause    = 300 * time.Millisecond
-	listPatience = 5 * time.Second
+	listTimeout  = 5 * time.Second
 )
 
 // comparison walks the tables of packs and of replacements and the disks side by side. All are in the order of shards' names.
@@ -188,7 +188,7 @@ func compareNames(a, b block.ShardName) int {
 func (c *comparison) askForPage(ctx context.Context, d *disk, from block.ShardName) {
 	c.listings.Go(func() {
 		for attempt := 1; ; attempt++ {
-			asking, cancel := context.WithTimeout(ctx, listPatience)
+			asking, cancel := context.WithTimeout(ctx, listTimeout)
 			shards, err := c.stores.List(asking, d.peer, from, shardsPerPage)
 			cancel()
 			if err == nil || attempt == listAttempts || ctx.Err() != nil || c.nodes.Node(d.peer.Node).GetDown() {

@@ -11,39 +11,39 @@ import (
 // This is the layout of a namespace's keys, written down a second time on purpose. A table that the
 // state machine gains is a fault until the audit has been taught what it must agree with.
 const (
-	tableHeader       = 'a'
-	tableChanges      = 'C' // lease, folder or path, NUL, entry, place
-	tableDeletions    = 'D' // version; a tombstone's path, or the key of a row of forgotten deletions
-	tableFallbacks    = 'F' // entry; or the ID in some shards' names, entry
-	tableLayouts      = 'L' // varints: scheme; for each disk in order, its node and twice its incarnation, plus 1 if faulty
-	tableMembers      = 'M' // the same, lane, pack
-	tablePlaces       = 'P'
-	tableRecodable    = 'R' // logged time, pack: its contents, while it waits to be re-coded
-	tableBlocks       = 'b' // hash
-	tableContents     = 'c' // pack
-	tableDeadFiles    = 'd' // path, NUL, version of death
-	tableKeyAges      = 'e'
-	tableFiles        = 'f' // path
-	tableForgotten    = 'g' // folder, NUL, perhaps "*"
-	tableHolds        = 'h' // lease, hash
-	tableIntents      = 'i' // lease, path
-	tableClaims       = 'j' // lease, folder
-	tableKeys         = 'k'
-	tableLeases       = 'l' // lease
-	tableSparse       = 'm' // live sixteenths, rounded up to 0, 1, 3, 7 or 15 (16 more if it is to be re-coded), pack
-	tableStores       = 'n'
-	tableOutcomes     = 'o'
-	tablePacks        = 'p' // lease, writer, number
-	tableCleanups     = 'q' // number
-	tablePins         = 'r' // version
-	tableSnapshots    = 's' // name
-	tableFates        = 't' // ref
-	tableSlow         = 'u'
-	tableVersions     = 'v' // last version, 0xff; version, path
-	tableReplacements = 'w' // a replacement's lease, writer, number
-	tableKept         = 'x' // version of death, path
-	tableTraces       = 'y' // version of creation, path
-	tableCalls        = 'z' // span of logged time, digest
+	tableHeader              = 'a'
+	tableChanges             = 'C' // lease, folder or path, NUL, entry, place
+	tableDeletions           = 'D' // version; a tombstone's path, or the key of a row of forgotten deletions
+	tablePreviousCopies      = 'F' // entry; or the ID in some shards' names, entry
+	tableLayouts             = 'L' // varints: scheme; for each disk in order, its node and twice its incarnation, plus 1 if faulty
+	tableMembers             = 'M' // the same, lane, pack
+	tablePlaces              = 'P'
+	tableRecodable           = 'R' // logged time, pack: its contents, while it waits to be re-coded
+	tableBlocks              = 'b' // hash
+	tableContents            = 'c' // pack
+	tableDeadFiles           = 'd' // path, NUL, version of death
+	tableKeyAges             = 'e'
+	tableFiles               = 'f' // path
+	tableForgotten           = 'g' // folder, NUL, perhaps "*"
+	tableHolds               = 'h' // lease, hash
+	tableIntents             = 'i' // lease, path
+	tableClaims              = 'j' // lease, folder
+	tableKeys                = 'k'
+	tableLeases              = 'l' // lease
+	tableSparse              = 'm' // live sixteenths, rounded up to 0, 1, 3, 7 or 15 (16 more if it is to be re-coded), pack
+	tableStores              = 'n'
+	tableOutcomes            = 'o'
+	tablePacks               = 'p' // lease, writer, number
+	tableCleanups            = 'q' // number
+	tablePins                = 'r' // version
+	tableSnapshots           = 's' // name
+	tableTransactionOutcomes = 't' // ref
+	tableSlow                = 'u'
+	tableVersions            = 'v' // last version, 0xff; version, path
+	tableReplacements        = 'w' // a replacement's lease, writer, number
+	tableKept                = 'x' // version of death, path
+	tableTraces              = 'y' // version of creation, path
+	tableCalls               = 'z' // span of logged time, digest
 
 	// afterNumber is where a key goes on after its table and its first number.
 	afterNumber  = 1 + 8
@@ -71,13 +71,13 @@ func keyBytes(table byte) (least, most int) {
 		return packKeyBytes, packKeyBytes
 	case tableMembers:
 		return packKeyBytes + 1, math.MaxInt
-	case tableFallbacks:
+	case tablePreviousCopies:
 		return afterNumber, packKeyBytes + 8
 	case tableSparse, tableRecodable:
 		return packKeyBytes + 8, packKeyBytes + 8
 	case tableLeases, tableStores, tableCleanups, tablePins:
 		return afterNumber, afterNumber
-	case tableFiles, tableKeys, tableSnapshots, tableFates, tableLayouts, tableForgotten:
+	case tableFiles, tableKeys, tableSnapshots, tableTransactionOutcomes, tableLayouts, tableForgotten:
 		return 2, math.MaxInt
 	case tableIntents, tableClaims, tableChanges, tableOutcomes, tableSlow, tableKeyAges, tableCalls:
 		return afterNumber, math.MaxInt

@@ -25,7 +25,7 @@ const (
 	bookPins
 	bookBases
 	bookIntents
-	bookFates
+	bookTransactionOutcomes
 	bookWorking
 	bookCommitting
 	bookReplacements
@@ -41,26 +41,26 @@ const (
 // sides names what is added to a book, and what is taken from it.
 func (b book) sides() (plus, minus string) {
 	sides := [...][2]string{
-		bookReferences:   {"files, intents and holds that name it with that size", "references in its row"},
-		bookPlaces:       {"rows", "places that hold it in the contents of its pack"},
-		bookSparse:       {"rows with that share live", "entries in the index of sparse packs"},
-		bookDeaths:       {"rows that wait for expiry", "changes that expiry will find it by"},
-		bookKept:         {"rows that expiry has passed", "entries among the kept files"},
-		bookTraces:       {"creations that a diff from an older pin must find", "traces"},
-		bookPins:         {"snapshots and transactions", "counted in the pin"},
-		bookBases:        {"transactions based on it", "bases counted in the pin"},
-		bookIntents:      {"intents", "counted in its transaction"},
-		bookFates:        {"open transactions", "refs that lead to it"},
-		bookWorking:      {"transactions with jobs", "turns at work"},
-		bookCommitting:   {"transactions that wait to commit", "turns to commit"},
-		bookReplacements: {"packs with shards of that name", "entries that lead to such a pack"},
-		bookMembers:      {"rows with that layout", "places in the index by layout"},
-		bookLayoutPacks:  {"packs", "counted in its row"},
-		bookLayoutBytes:  {"bytes of one shard of each pack", "counted in its row"},
-		bookHolders:      {"layouts that name it", "counted in its row"},
-		bookContents:     {"rows", "lists of its contents"},
-		bookSlices:       {"bytes of blocks that lead through its slices", "counted in its row"},
-		bookPrevious:     {"entries that keep it as a previous copy", "counted in its row"},
+		bookReferences:          {"files, intents and holds that name it with that size", "references in its row"},
+		bookPlaces:              {"rows", "places that hold it in the contents of its pack"},
+		bookSparse:              {"rows with that share live", "entries in the index of sparse packs"},
+		bookDeaths:              {"rows that wait for expiry", "changes that expiry will find it by"},
+		bookKept:                {"rows that expiry has passed", "entries among the kept files"},
+		bookTraces:              {"creations that a diff from an older pin must find", "traces"},
+		bookPins:                {"snapshots and transactions", "counted in the pin"},
+		bookBases:               {"transactions based on it", "bases counted in the pin"},
+		bookIntents:             {"intents", "counted in its transaction"},
+		bookTransactionOutcomes: {"open transactions", "refs that lead to it"},
+		bookWorking:             {"transactions with jobs", "turns at work"},
+		bookCommitting:          {"transactions that wait to commit", "turns to commit"},
+		bookReplacements:        {"packs with shards of that name", "entries that lead to such a pack"},
+		bookMembers:             {"rows with that layout", "places in the index by layout"},
+		bookLayoutPacks:         {"packs", "counted in its row"},
+		bookLayoutBytes:         {"bytes of one shard of each pack", "counted in its row"},
+		bookHolders:             {"layouts that name it", "counted in its row"},
+		bookContents:            {"rows", "lists of its contents"},
+		bookSlices:              {"bytes of blocks that lead through its slices", "counted in its row"},
+		bookPrevious:            {"entries that keep it as a previous copy", "counted in its row"},
 	}[b]
 	return sides[0], sides[1]
 }

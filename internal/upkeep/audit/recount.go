@@ -125,14 +125,14 @@ func (p *pass) row(key []byte, cursor *tables.Cursor) {
 		p.take(bookSparse, key, 1)
 	case tableReplacements:
 		p.take(bookReplacements, slices.Concat(key, packKey(decode[blockpb.PackId](cursor))), 1)
-	case tableFallbacks:
+	case tablePreviousCopies:
 		p.previousCopies(key, cursor)
 	case tableLayouts:
 		p.layout(key, decode[pb.Layout](cursor))
 	case tableMembers:
 		p.take(bookMembers, key, 1)
-	case tableFates:
-		p.fate(key, decode[pb.Fate](cursor))
+	case tableTransactionOutcomes:
+		p.outcome(key, decode[pb.TransactionOutcome](cursor))
 	case tableIntents:
 		p.intent(key, decode[pb.Intent](cursor))
 	case tableHolds:
@@ -184,7 +184,7 @@ func (p *pass) checkSums() {
 		{"bytes to re-code", h.RecodableBytes, c.RecodableBytes},
 		{"bytes of packs to re-code", h.RecodablePackBytes, c.RecodablePackBytes},
 		{"as its oldest pin, plus 1", h.OldestPin, c.OldestPin},
-		{"fallbacks", h.Fallbacks, c.Fallbacks},
+		{"fallbacks", h.PreviousCopies, c.PreviousCopies},
 		{"lists of moved blocks", h.Moves, c.Moves},
 		{"rows of packs without blocks", h.VacantPacks, c.VacantPacks},
 		{"noted deletions", h.NotedDeletions, c.NotedDeletions},

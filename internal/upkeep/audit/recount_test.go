@@ -170,7 +170,7 @@ func TestDoctoredTransactionsAreCaught(t *testing.T) {
 		{"still needed", edit(tableCleanups, func(c *pb.Cleanup) { c.From, c.To = keyOf(tableIntents, open), keyOf(tableIntents, open+1) })},
 		{"still needed", edit(tableCleanups, func(c *pb.Cleanup) { c.To = keyOf(tableClaims) })},
 		{"not in the queue", edit(tableHeader, func(h *pb.Header) { h.CleanupsDone++ })},
-		{"open transactions: 0", insert([]byte("ttxn-other"), &pb.Fate{Lease: open})},
+		{"open transactions: 0", insert([]byte("ttxn-other"), &pb.TransactionOutcome{Lease: open})},
 		{"turns at work: 1", edit(tableHeader, func(h *pb.Header) { h.Working = []uint64{open} })},
 		{"turns to commit: 1", edit(tableHeader, func(h *pb.Header) { h.Committing = []uint64{open} })},
 		{"has the staged commit", edit(tableHeader, func(h *pb.Header) { h.StagedCommit = &pb.StagedCommit{Lease: 99} })},

@@ -18,7 +18,7 @@ func (p *pass) lease(key []byte, cursor *tables.Cursor) {
 		return
 	}
 	p.transactions[lease.Id] = true
-	p.add(bookFates, append(bytes.Clone(key), t.Ref...), 1)
+	p.add(bookTransactionOutcomes, append(bytes.Clone(key), t.Ref...), 1)
 	p.take(bookIntents, key, t.Intents)
 	if t.Upload == nil && (len(t.Pinned) == 0 || t.Pinned[0] != t.Base) {
 		p.fault("%s does not pin its base", describe(key))
@@ -40,12 +40,12 @@ func (p *pass) lease(key []byte, cursor *tables.Cursor) {
 	}
 }
 
-func (p *pass) fate(key []byte, fate *pb.Fate) {
+func (p *pass) outcome(key []byte, outcome *pb.TransactionOutcome) {
 	if p.rows.Get(inTable(tableSnapshots, key[1:]), &pb.Snapshot{}) {
 		p.fault("the name %q was given to both a branch and a snapshot", key[1:])
 	}
-	if fate.Lease != 0 {
-		p.take(bookFates, append(keyOf(tableLeases, fate.Lease), key[1:]...), 1)
+	if outcome.Lease != 0 {
+		p.take(bookTransactionOutcomes, append(keyOf(tableLeases, outcome.Lease), key[1:]...), 1)
 	}
 }
 
@@ -80,7 +80,7 @@ func (p *pass) hold(key []byte) {
 	p.checkOwned(key)
 }
 
-// checkOwned is for an intent, a claim, a spill's change or a hold.
+// checkOwned is for an intent, a claim, an implicit transaction's change or a hold.
 func (p *pass) checkOwned(key []byte) {
 	if !p.transactions[numberAt(key, 0)] && !p.leftToCleanup(key) {
 		p.fault("%s has outlived its transaction, and no cleanup will let it go", describe(key))

@@ -17,7 +17,7 @@ func (r *rig) sayEraseSlowly(t *testing.T, replicas uint32) {
 	for id := uint32(firstMeta); id < firstStore; id++ {
 		r.mesh.Net(id).Handle(transport.KindMeta+1, func(_ transport.Peer, _ []byte, reply transport.Reply) {
 			if id < firstMeta+replicas {
-				time.AfterFunc(verdictPatience*9/8, func() { reply(&metapb.Reply{Body: verdicts}, nil) })
+				time.AfterFunc(verdictTimeout*9/8, func() { reply(&metapb.Reply{Body: verdicts}, nil) })
 			}
 		})
 	}

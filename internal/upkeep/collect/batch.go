@@ -111,7 +111,7 @@ func (m *batcher) send(ctx context.Context, b *batch) error {
 	if worker == nil {
 		return errs.New(errs.Unavailable, "no store is up")
 	}
-	ctx, cancel := context.WithTimeout(ctx, patienceFor(&b.move)+time.Second)
+	ctx, cancel := context.WithTimeout(ctx, timeoutFor(&b.move)+time.Second)
 	defer cancel()
 	// A commit may be waiting for this store's work.
 	ctx, stop := m.maps.WhileUp(ctx, worker.Id)

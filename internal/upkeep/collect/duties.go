@@ -57,7 +57,7 @@ func (r *rewriter) duties() []duty {
 		{name: "mend", plan: planMending, round: r.rewrite, slots: 8, rest: 50 * time.Millisecond, retry: time.Second},
 		{name: "compact", plan: planCompaction, round: r.rewrite, slots: 8, onBeat: true, rest: 2 * time.Second, retry: 20 * time.Second},
 		{name: "raise", plan: planRaising, round: r.raise, slots: 2, rest: 500 * time.Millisecond, retry: 10 * time.Second},
-		{name: "relieve", plan: planRelieving, round: r.relieve, slots: 64, rest: 100 * time.Millisecond, retry: 2 * time.Second},
+		{name: "relieve", plan: planReleasingCopies, round: r.releaseCopies, slots: 64, rest: 100 * time.Millisecond, retry: 2 * time.Second},
 		{name: "recode", plan: r.planRecoding, round: r.recode, slots: 64, onBeat: true, rest: 500 * time.Millisecond, retry: 10 * time.Second},
 	}
 }

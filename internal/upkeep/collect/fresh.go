@@ -75,21 +75,21 @@ func (f *freshLeases) settle(tallies []*upkeeppb.Tally) {
 	}
 }
 
-func (l freshLease) dueAt(patience time.Duration) time.Time {
+func (l freshLease) dueAt(timeout time.Duration) time.Time {
 	if l.ended {
 		return l.heardAt
 	}
-	return l.heardAt.Add(patience)
+	return l.heardAt.Add(timeout)
 }
 
 // take removes the leases that are due for a question.
-func (f *freshLeases) take(patience time.Duration) map[block.ShardName]freshLease {
+func (f *freshLeases) take(timeout time.Duration) map[block.ShardName]freshLease {
 	now := time.Now()
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	taken := map[block.ShardName]freshLease{}
 	for name, lease := range f.leases {
-		if !lease.dueAt(patience).After(now) {
+		if !lease.dueAt(timeout).After(now) {
 			taken[name] = lease
 			delete(f.leases, name)
 		}
@@ -114,11 +114,11 @@ func (c *collector) followLeases(ctx context.Context) {
 }
 
 // judgeLeases is one round, over the leases that have not been heard of for a while.
-func (c *collector) judgeLeases(ctx context.Context, patience time.Duration) {
-	due := c.fresh.take(patience)
+func (c *collector) judgeLeases(ctx context.Context, timeout time.Duration) {
+	due := c.fresh.take(timeout)
 	var oldest time.Time
 	for _, lease := range due {
-		oldest = earlier(oldest, lease.dueAt(patience))
+		oldest = earlier(oldest, lease.dueAt(timeout))
 	}
 	c.verdictsDue.set(oldest)
 	var unanswered, open gathered
@@ -130,13 +130,13 @@ func (c *collector) judgeLeases(ctx context.Context, patience time.Duration) {
 		}
 	})
 	for _, name := range open.names {
-		c.fresh.putBack(name, freshLease{shards: due[name].shards, heardAt: time.Now().Add(-patience / 2), uncounted: due[name].uncounted})
+		c.fresh.putBack(name, freshLease{shards: due[name].shards, heardAt: time.Now().Add(-timeout / 2), uncounted: due[name].uncounted})
 	}
 	oldest = time.Time{}
 	for _, name := range unanswered.names {
 		if lease := due[name]; time.Since(lease.heardAt) < giveUpLives*c.LeaseLife {
 			c.fresh.putBack(name, lease)
-			oldest = earlier(oldest, lease.dueAt(patience))
+			oldest = earlier(oldest, lease.dueAt(timeout))
 		}
 	}
 	c.verdictsDue.set(oldest)

@@ -61,7 +61,7 @@ type load struct {
 	bytes  int
 	// makesRoom says that the blocks keep their scheme, and so take no more than they leave behind.
 	makesRoom bool
-	// from is set if the places are a fallback's, and is the pack that the rows have the blocks in.
+	// from is set if the places are a previous copy's, and is the pack that the rows have the blocks in.
 	from *blockpb.PackId
 
 	// Once it has been written, `places` has the blocks that are in `pack`, and `unread` the others.

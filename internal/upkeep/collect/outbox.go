@@ -18,8 +18,8 @@ const (
 
 	maxOrdered = 4096
 	// Orders leave this far apart, so that a node sends 200 a second at most however many stores there are.
-	orderSpacing  = 5 * time.Millisecond
-	orderPatience = 5 * time.Second
+	orderSpacing = 5 * time.Millisecond
+	orderTimeout = 5 * time.Second
 	// These bound the names and tallies that wait. The stores' sweeps find what does not fit.
 	maxWaitingPerStore = 1 << 17
 	maxWaiting         = 1 << 20
@@ -107,7 +107,7 @@ func (b *outbox) send(ctx context.Context) {
 				Format: orderFormat, Names: all.Names[:min(len(all.Names), maxOrdered*block.ShardNameBytes)], Tallies: all.Tallies[:min(len(all.Tallies), maxOrdered)],
 			}
 			o.Era, all.Names, all.Tallies = to.era, all.Names[len(o.Names):], all.Tallies[len(o.Tallies):]
-			b.Net.Go(to.Peer, transport.Calls, kindEraseOrder, o, orderPatience, func(_ []byte, err error) {
+			b.Net.Go(to.Peer, transport.Calls, kindEraseOrder, o, orderTimeout, func(_ []byte, err error) {
 				if err != nil {
 					b.mu.Lock()
 					defer b.mu.Unlock()

@@ -8,7 +8,7 @@ import (
 
 const (
 	// No swap waits longer than this, however many are ahead of it.
-	longestTurnWait = roundPatience / 6
+	longestTurnWait = roundTimeout / 6
 	pacerStep       = 4 * time.Millisecond
 	// After a spare batch comes a rest as long as it took, for each promptEntry that its swap spent in the log.
 	promptEntry   = 5 * time.Millisecond

@@ -69,7 +69,7 @@ func (r *rewriter) raise(ctx context.Context, ns *clusterpb.Namespace, t *turn) 
 		pass.next = &pb.PackOffset{Pack: &blockpb.PackId{Lease: math.MaxUint64}}
 		return outcome{rest: zonesRest}, nil
 	}
-	// Stores have come or gone. While they were written off, compaction may have moved weak blocks to where the pass had been.
+	// Stores have come or gone. While they were declared dead, compaction may have moved weak blocks to where the pass had been.
 	if answer.Weak.GetTroubleIndex() != pass.troubleIndex {
 		return outcome{}, nil
 	}

@@ -52,7 +52,7 @@ func (r *rig) tellOfStore(ns *clusterpb.Namespace, node uint32, update *clusterp
 }
 
 // Two copies survive the loss of a zone throughout. The stripe does so only while the second zone has both its stores.
-func TestARaiseOutlastsAStoreThatIsWrittenOffBetweenItsSurveyAndItsSwap(t *testing.T) {
+func TestARaiseOutlastsAStoreThatIsDeclaredDeadBetweenItsSurveyAndItsSwap(t *testing.T) {
 	const b1, b2 = firstStore + 3, firstStore + 4
 	r := newRigZoned(t, membership.FoundRoot, map[uint32]string{firstStore: "a", firstStore + 1: "a", firstStore + 2: "a", b1: "b", b2: "b"})
 	settings := &varvepb.Settings{Protection: new(block.Replicated), Copies: &block.Scheme{Data: 1, Parity: 1}, Stripe: &block.Scheme{Data: 2, Parity: 2}}
@@ -88,7 +88,7 @@ func TestARaiseOutlastsAStoreThatIsWrittenOffBetweenItsSurveyAndItsSwap(t *testi
 		t.Fatalf("the round moved nothing: %v", err)
 	case move := <-moves:
 		r.tellOfStore(ns, spare, &clusterpb.UpdateNode{Down: new(true)})
-		r.tellOfStore(ns, spare, &clusterpb.UpdateNode{WrittenOff: new(true)})
+		r.tellOfStore(ns, spare, &clusterpb.UpdateNode{DeclaredDead: new(true)})
 		moved, err := w.carry(t.Context(), move.request)
 		must(t, err)
 		if err := moved.Loads[0].Error; err != nil {
@@ -104,7 +104,7 @@ func TestARaiseOutlastsAStoreThatIsWrittenOffBetweenItsSurveyAndItsSwap(t *testi
 	}
 }
 
-func TestAPassDoesNotEndARaiseIfAStoreWasWrittenOffAndCameBackBetweenItsPages(t *testing.T) {
+func TestAPassDoesNotEndARaiseIfAStoreWasDeclaredDeadAndCameBackBetweenItsPages(t *testing.T) {
 	r := newRig(t)
 	ns, many := r.create("tiles", block.MaxBytes), files{}
 	for i := range 1500 {
@@ -130,7 +130,7 @@ func TestAPassDoesNotEndARaiseIfAStoreWasWrittenOffAndCameBackBetweenItsPages(t 
 	if !more {
 		t.Fatal("the pass has one page")
 	}
-	for _, update := range []*clusterpb.UpdateNode{{Down: new(true)}, {WrittenOff: new(true)}, {Down: new(false)}} {
+	for _, update := range []*clusterpb.UpdateNode{{Down: new(true)}, {DeclaredDead: new(true)}, {Down: new(false)}} {
 		r.tellOfStore(ns, firstStore, update)
 	}
 	for more {

@@ -23,8 +23,8 @@ const (
 	longestBeat  = 2 * time.Second
 	// What is remembered of a namespace is kept this long after it last had anything to move.
 	rememberFor = time.Hour
-	// roundPatience keeps a namespace whose stores are silent from holding a slot for long.
-	roundPatience = time.Minute
+	// roundTimeout keeps a namespace whose stores are silent from holding a slot for long.
+	roundTimeout = time.Minute
 	// On a slow disk the surveys alone may take that long, so a round has twice as long as the last one took, up to this.
 	longestRound = time.Hour
 )
@@ -63,10 +63,10 @@ type state struct {
 	quiet            bool
 	recoding         recoding
 	raising          raising
-	// relieveFrom is the key of the fallback to go on with.
-	relieveFrom []byte
-	// relieveByBlock says that some new pack did not read, so the next survey must say where each block was.
-	relieveByBlock bool
+	// releaseFrom is the key of the previous copy to go on with.
+	releaseFrom []byte
+	// releaseByBlock says that some new pack did not read, so the next survey must say where each block was.
+	releaseByBlock bool
 }
 
 // queue is the namespaces that need a duty.
@@ -219,7 +219,7 @@ func (r *rewriter) round(ctx context.Context, t *turn) (outcome, error) {
 		return outcome{}, nil
 	}
 	began := time.Now()
-	patient, cancel := context.WithTimeout(ctx, max(roundPatience, min(2*t.lastTook, longestRound)))
+	patient, cancel := context.WithTimeout(ctx, max(roundTimeout, min(2*t.lastTook, longestRound)))
 	defer cancel()
 	o, err := t.duty.round(patient, ns, t)
 	t.lastTook = time.Since(began)

@@ -56,7 +56,7 @@ func TestALoneReplicaThatIsSlowIsHeardQuestionAfterQuestion(t *testing.T) {
 	verdicts, err := (&pb.Answer{Verdicts: []pb.Verdict{verdictKeep}}).MarshalVT()
 	must(t, err)
 	r.mesh.Net(firstMeta).Handle(kindQuery, func(_ transport.Peer, _ []byte, reply transport.Reply) {
-		time.AfterFunc(verdictPatience*5/4, func() { reply(&metapb.Reply{Body: verdicts}, nil) })
+		time.AfterFunc(verdictTimeout*5/4, func() { reply(&metapb.Reply{Body: verdicts}, nil) })
 	})
 	j := newJudges(r.config(firstStore))
 	for id := uint32(firstMeta + 1); id < firstStore; id++ {

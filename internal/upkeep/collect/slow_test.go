@@ -27,7 +27,7 @@ func TestAReplicaThatAlwaysNeedsLongerForItsVerdictsIsHeardAtLast(t *testing.T) 
 		const kindQuery = transport.KindMeta + 1
 		r.mesh.Net(id).Handle(kindQuery, func(_ transport.Peer, _ []byte, reply transport.Reply) {
 			asked.Add(1)
-			time.AfterFunc(verdictPatience*3/2, func() { reply(&metapb.Reply{Body: verdicts}, nil) })
+			time.AfterFunc(verdictTimeout*3/2, func() { reply(&metapb.Reply{Body: verdicts}, nil) })
 		})
 	}
 	j := newJudges(r.config(firstStore))
@@ -44,7 +44,7 @@ func TestARoundWhoseSurveysUseUpItsTimeGetsMoreTheNextTime(t *testing.T) {
 		r, rounds := &rewriter{Config: Config{Maps: maps, Log: slog.New(slog.DiscardHandler)}}, 0
 		slow := &turn{led: host.Led{Group: 7}, duty: &duty{round: func(ctx context.Context, _ *clusterpb.Namespace, _ *turn) (outcome, error) {
 			rounds++
-			time.Sleep(3 * roundPatience)
+			time.Sleep(3 * roundTimeout)
 			return outcome{}, ctx.Err()
 		}}}
 		_, _ = r.round(t.Context(), slow)

@@ -83,7 +83,7 @@ func (c *collector) purge(ctx context.Context, names []block.ShardName) bool {
 // reportDissent tells of shards in the trash that a replica says are in use. They are restored either way. As a
 // rule the replica only lags, as after a restart; a fresh read tells that from a first word that was wrong.
 func (c *collector) reportDissent(ctx context.Context, names []block.ShardName) {
-	ctx, cancel := context.WithTimeout(ctx, verdictPatience)
+	ctx, cancel := context.WithTimeout(ctx, verdictTimeout)
 	defer cancel()
 	judge := &pb.Query{Op: &pb.Query_Judge{Judge: &pb.Judge{Names: encodeNames(names)}}}
 	ns := c.Maps.Map().NamespaceByID(names[0].Namespace)

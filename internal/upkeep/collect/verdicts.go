@@ -21,7 +21,7 @@ const (
 	verdictKeep  = pb.Verdict_VERDICT_KEEP
 	verdictErase = pb.Verdict_VERDICT_ERASE
 
-	verdictPatience = 2 * time.Second
+	verdictTimeout = 2 * time.Second
 	// A node that lets a question time out is not asked for this long, so that it costs one wait and not one a namespace.
 	shunFor = 5 * time.Second
 	// hintLife is how long a replica is taken to follow, or to lag.
@@ -81,7 +81,7 @@ func (j *judges) freshWord(ctx context.Context, names []block.ShardName) []pb.Ve
 		return j.firstWord(ctx, names)
 	}
 	judge := &pb.Query{Op: &pb.Query_Judge{Judge: &pb.Judge{Names: encodeNames(names)}}}
-	ctx, cancel := context.WithTimeout(ctx, j.Meta.Patience(ns, judge, verdictPatience))
+	ctx, cancel := context.WithTimeout(ctx, j.Meta.Timeout(ns, judge, verdictTimeout))
 	defer cancel()
 	answer, _, err := j.Meta.Query(ctx, ns, judge)
 	if err != nil || len(answer.Verdicts) != len(names) {
@@ -133,7 +133,7 @@ func (j *judges) secondWord(ctx context.Context, names []block.ShardName) (r rul
 
 // archived is for a namespace that the map lacks: this store may have been away for as long as its tombstone was there.
 func (j *judges) archived(ctx context.Context, id uint64) bool {
-	ctx, cancel := context.WithTimeout(ctx, verdictPatience)
+	ctx, cancel := context.WithTimeout(ctx, verdictTimeout)
 	defer cancel()
 	return j.Meta.Archived(ctx, id)
 }
@@ -148,7 +148,7 @@ func (j *judges) canvass(ctx context.Context, ns *clusterpb.Namespace, needed in
 		question := func() *pb.Judge { return &pb.Judge{Names: encodeNames(*names), Final: final} }
 		heard := map[uint64]bool{}
 		for _, replica := range j.inOrder(ns) {
-			if verdicts, late := j.ask(ctx, ns, replica, question(), verdictPatience, heard); late {
+			if verdicts, late := j.ask(ctx, ns, replica, question(), verdictTimeout, heard); late {
 				slow = append(slow, replica)
 			} else if verdicts != nil {
 				if needed--; !yield(replica, verdicts) {
@@ -157,8 +157,8 @@ func (j *judges) canvass(ctx context.Context, ns *clusterpb.Namespace, needed in
 			}
 		}
 		for _, replica := range slow {
-			wait := j.Meta.Patience(ns, &pb.Query{Op: &pb.Query_Judge{}}, verdictPatience)
-			if needed <= 0 || wait == verdictPatience || j.Net.Suspect(replica.Peer().Node) {
+			wait := j.Meta.Timeout(ns, &pb.Query{Op: &pb.Query_Judge{}}, verdictTimeout)
+			if needed <= 0 || wait == verdictTimeout || j.Net.Suspect(replica.Peer().Node) {
 				continue
 			}
 			if verdicts, _ := j.ask(ctx, ns, replica, question(), wait, heard); verdicts != nil {

@@ -29,7 +29,7 @@ const (
 	maxMoves    = 64
 
 	// A move may take this long, and the time that its bytes need on a very crowded link.
-	movePatience       = 20 * time.Second
+	moveTimeout        = 20 * time.Second
 	slowBytesPerSecond = 2 << 20
 )
 
@@ -88,12 +88,12 @@ func (w *worker) run(ctx context.Context) {
 	}
 }
 
-func patienceFor(move *upkeeppb.Move) time.Duration {
-	patience := movePatience
+func timeoutFor(move *upkeeppb.Move) time.Duration {
+	timeout := moveTimeout
 	for _, l := range move.Loads {
-		patience += time.Duration(bytesOf(l.Places)) * time.Second / slowBytesPerSecond
+		timeout += time.Duration(bytesOf(l.Places)) * time.Second / slowBytesPerSecond
 	}
-	return patience
+	return timeout
 }
 
 // parseMove also returns the memory that the move needs.
@@ -120,7 +120,7 @@ func (w *worker) carry(ctx context.Context, request []byte) (*upkeeppb.Moved, er
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, patienceFor(move))
+	ctx, cancel := context.WithTimeout(ctx, timeoutFor(move))
 	defer cancel()
 	weight := min(int64(bytes), MemoryBytes)
 	if err := w.memory.Acquire(ctx, weight); err != nil {

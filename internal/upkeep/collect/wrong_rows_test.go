@@ -12,7 +12,7 @@ import (
 )
 
 // The wrong replica does the round without leading, so that no objection has to come in time.
-func TestAFallbackDoesNotEndOnTheWordOfRowsThatLackItsBlock(t *testing.T) {
+func TestAPreviousCopyDoesNotEndOnTheWordOfRowsThatLackItsBlock(t *testing.T) {
 	r, data := newRig(t), random(1<<10)
 	ns := r.create("tiles", 1<<20)
 	r.commit(ns, files{"cited": data})
@@ -27,17 +27,17 @@ func TestAFallbackDoesNotEndOnTheWordOfRowsThatLackItsBlock(t *testing.T) {
 		return err
 	})
 
-	plan := &pb.Survey{Fallbacks: []byte{}, MostBytes: relievingBytes}
+	plan := &pb.Survey{PreviousCopies: []byte{}, MostBytes: releasingBytes}
 	query, odd := &pb.Query{Op: &pb.Query_Survey{Survey: plan}}, uint32(firstMeta)
 	before, leader, err := r.meta.Query(t.Context(), ns, query)
 	if must(t, err); leader == odd {
 		odd++
 	}
-	hasFallback := func() bool {
+	hasPreviousCopy := func() bool {
 		answer, err := r.servers[odd].Ask(ns.Id, query)
-		return err == nil && len(answer.Fallbacks.Found) == 1
+		return err == nil && len(answer.PreviousCopies.Found) == 1
 	}
-	r.eventually("the replica has the fallback", hasFallback)
+	r.eventually("the replica has the previous copy", hasPreviousCopy)
 	r.stopServer(odd)
 	db, err := tables.Open(tables.Options{FS: r.disks[odd], Dir: "meta/tables", Parts: schema.Parts()})
 	must(t, err)
@@ -48,15 +48,15 @@ func TestAFallbackDoesNotEndOnTheWordOfRowsThatLackItsBlock(t *testing.T) {
 	must(t, db.Flush(t.Context()))
 	must(t, db.Close())
 	r.startServer(odd)
-	r.eventually("it has it again", hasFallback)
+	r.eventually("it has it again", hasPreviousCopy)
 
 	r.run(firstStore, gatewayNode, nil)
 	wrong := newRewriter(r.config(odd))
 	defer wrong.mover.leases.Close()
-	_, err = wrong.relieve(t.Context(), ns, &turn{plan: plan.CloneVT(), state: &state{}})
-	r.eventually("the fallbacks are listed", func() bool {
+	_, err = wrong.releaseCopies(t.Context(), ns, &turn{plan: plan.CloneVT(), state: &state{}})
+	r.eventually("the previous copies are listed", func() bool {
 		after, _, failed := r.meta.Query(t.Context(), ns, query)
-		if found := after.GetFallbacks().GetFound(); failed == nil && (len(found) == 0 || string(found[0].Key) != string(before.Fallbacks.Found[0].Key)) {
+		if found := after.GetPreviousCopies().GetFound(); failed == nil && (len(found) == 0 || string(found[0].Key) != string(before.PreviousCopies.Found[0].Key)) {
 			t.Fatalf("the block's last copy was given up, in a round that gave %v", err)
 		}
 		return failed == nil

@@ -35,23 +35,24 @@ type Asker struct {
 	Meta  *route.Client
 	Packs *packs.Packs
 	// patient asks the log again, for as long as its context lasts.
-	patient bool
-	awaits  bool
-	silence time.Duration
-	word    *packs.Word
+	patient      bool
+	awaits       bool
+	silence      time.Duration
+	verification *packs.Verification
 }
 
-// Into returns an Asker for the questions that a proposal is to rest on. It adds each answer to a word, and ends each question by renewing that.
-func (a Asker) Into(word *packs.Word) Asker {
-	a.word = word
+// Into returns an Asker for the checks that a proposal is to rest on. It adds each answer to a verification, and ends each check by
+// renewing that.
+func (a Asker) Into(verification *packs.Verification) Asker {
+	a.verification = verification
 	return a
 }
 
 func (a Asker) renew(ctx context.Context) (unconfirmed *errs.Error) {
-	if a.word == nil {
+	if a.verification == nil {
 		return nil
 	}
-	if path, renewed := a.Packs.Renew(ctx, a.word); !renewed {
+	if path, renewed := a.Packs.Renew(ctx, a.verification); !renewed {
 		return errUnconfirmed(path, false)
 	}
 	return nil
@@ -118,12 +119,12 @@ func (a Asker) soundBeyond(ctx context.Context, ns *clusterpb.Namespace, asked *
 }
 
 // Whole returns the places in a list of the new packs that some store of theirs no longer confirms, and has the stores read the first few.
-// The word may stay old, if a store falls silent after its answer. The next question then finds that store.
+// The verification may stay old, if a store falls silent after its answer. The next check then finds that store.
 func (a Asker) Whole(ctx context.Context, ns *clusterpb.Namespace, written []*blockpb.Pack) (unconfirmed []int) {
 	_, bytes := firstFew(written)
 	for i, standing := range a.Packs.ConfirmAgain(ctx, ns.Id, written, bytes) {
 		if standing.Whole() {
-			a.word.AddWhole(standing)
+			a.verification.AddWhole(standing)
 		} else {
 			unconfirmed = append(unconfirmed, i)
 		}
@@ -141,7 +142,7 @@ func (a Asker) Readable(ctx context.Context, ns *clusterpb.Namespace, held []*bl
 		if !standing.Readable() {
 			return false
 		}
-		a.word.Add(standing, "")
+		a.verification.Add(standing, "")
 	}
 	return a.renew(ctx) == nil
 }
@@ -214,7 +215,7 @@ func (w *walk) page(ctx context.Context, asked *pb.ListReferences) (*pb.Referenc
 		}
 		w.dropRead(page)
 		readBytes := w.choose(page)
-		if w.byRanges && w.Packs.RangesReadInto(w.word, w.ns.Id, page.Packs, page.Ranges, page.Paths) {
+		if w.byRanges && w.Packs.RangesReadInto(w.verification, w.ns.Id, page.Packs, page.Ranges, page.Paths) {
 			return page, nil, nil
 		}
 		var standings []packs.Standing
@@ -240,7 +241,7 @@ func (w *walk) page(ctx context.Context, asked *pb.ListReferences) (*pb.Referenc
 				return page, errUnconfirmed(page.Paths[i], lost), nil
 			}
 			for i := range standings {
-				w.word.Add(standings[i], page.Paths[i])
+				w.verification.Add(standings[i], page.Paths[i])
 			}
 			w.pages++
 			return page, nil, nil
@@ -251,16 +252,16 @@ func (w *walk) page(ctx context.Context, asked *pb.ListReferences) (*pb.Referenc
 	}
 }
 
-// lostForGood is false of a lost pack if a fallback may have its blocks, or if they have just moved on from one.
+// lostForGood is false of a lost pack if a previous copy may have its blocks, or if they have just moved on from one.
 func (w *walk) lostForGood(ctx context.Context, asked *pb.ListReferences, pack *blockpb.Pack) (bool, error) {
 	asked = asked.CloneVT()
-	asked.FallbacksOf = pack.Id
+	asked.PreviousCopiesOf = pack.Id
 	answer, _, err := w.Meta.Query(ctx, w.ns, &pb.Query{Op: &pb.Query_ListReferences{ListReferences: asked}})
 	if err != nil {
 		return false, err
 	}
 	page := answer.References
-	for _, s := range w.Packs.ConfirmReadable(ctx, w.ns.Id, page.Fallbacks, FewBytes) {
+	for _, s := range w.Packs.ConfirmReadable(ctx, w.ns.Id, page.PreviousCopies, FewBytes) {
 		if !s.Gone() {
 			return false, nil
 		}

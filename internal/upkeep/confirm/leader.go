@@ -66,8 +66,8 @@ func (l *Leader) Close() {
 func (l *Leader) run(ctx context.Context) {
 	ticker := pulse.NewTicker(lookEvery)
 	defer ticker.Stop()
-	for working := map[host.Question]context.CancelFunc{}; ; {
-		open := l.server.Questions()
+	for working := map[host.VerifyRequest]context.CancelFunc{}; ; {
+		open := l.server.VerifyRequests()
 		for q, cancel := range working {
 			if !slices.Contains(open, q) {
 				cancel()
@@ -91,46 +91,46 @@ func (l *Leader) run(ctx context.Context) {
 	}
 }
 
-func (l *Leader) answer(ctx context.Context, q host.Question) {
-	var vouch *pb.Vouch
+func (l *Leader) answer(ctx context.Context, q host.VerifyRequest) {
+	var answer *pb.Verification
 	for again := true; again; again = pause(ctx) {
 		ns := l.maps.Map().NamespaceByID(q.Group)
 		if ns == nil {
 			continue
 		}
 		// The answer to the first question keeps, since the second follows it.
-		var word packs.Word
-		if vouch == nil || !q.Unread {
+		var verification packs.Verification
+		if answer == nil || !q.Unread {
 			var err error
 			// Stores that were not waited for have said nothing against the commit.
-			if vouch, err = l.ask(ctx, ns, q, &word); err != nil || ctx.Err() != nil {
-				vouch = nil
+			if answer, err = l.ask(ctx, ns, q, &verification); err != nil || ctx.Err() != nil {
+				answer = nil
 				continue
 			}
 		}
 		var on *route.Evidence
 		if !q.Unread {
-			on = &route.Evidence{Heard: word.Heard(), Holds: func(context.Context) (time.Time, bool) { return time.Time{}, false }}
+			on = &route.Evidence{Heard: verification.Heard(), Holds: func(context.Context) (time.Time, bool) { return time.Time{}, false }}
 		}
-		if _, err := l.asker.Meta.ProposeOn(ctx, ns, &pb.Command{Op: &pb.Command_Vouch{Vouch: vouch}}, on, new(route.Doubt)); err == nil {
+		if _, err := l.asker.Meta.ProposeOn(ctx, ns, &pb.Command{Op: &pb.Command_Verification{Verification: answer}}, on, new(route.Doubt)); err == nil {
 			return
 		}
 	}
 }
 
-func (l *Leader) ask(ctx context.Context, ns *clusterpb.Namespace, q host.Question, word *packs.Word) (vouch *pb.Vouch, err error) {
-	vouch = &pb.Vouch{Lease: q.Lease, AskedIndex: q.AskedIndex}
+func (l *Leader) ask(ctx context.Context, ns *clusterpb.Namespace, q host.VerifyRequest, verification *packs.Verification) (answer *pb.Verification, err error) {
+	answer = &pb.Verification{Lease: q.Lease, AskedIndex: q.AskedIndex}
 	all := &pb.ListReferences{Of: pb.ListReferences_OF_INTENTS, Transaction: q.Transaction, WrittenSince: q.LateSince}
 	if q.LateSince != 0 {
-		vouch.Unconfirmed, err = l.asker.Into(word).Sound(ctx, ns, all)
-	} else if vouch.Unconfirmed, err = l.readBack(ctx, ns, q, all); vouch.Unconfirmed == nil && err == nil && !q.Unread {
-		vouch.Unconfirmed, err = l.asker.Into(word).Present(ctx, ns, all)
+		answer.Unconfirmed, err = l.asker.Into(verification).Sound(ctx, ns, all)
+	} else if answer.Unconfirmed, err = l.readBack(ctx, ns, q, all); answer.Unconfirmed == nil && err == nil && !q.Unread {
+		answer.Unconfirmed, err = l.asker.Into(verification).Present(ctx, ns, all)
 	}
-	return vouch, err
+	return answer, err
 }
 
 // readBack has the stores read all that a commit names, unless they have just done so.
-func (l *Leader) readBack(ctx context.Context, ns *clusterpb.Namespace, q host.Question, intents *pb.ListReferences) (unconfirmed *errs.Error, err error) {
+func (l *Leader) readBack(ctx context.Context, ns *clusterpb.Namespace, q host.VerifyRequest, intents *pb.ListReferences) (unconfirmed *errs.Error, err error) {
 	if read := l.lastRead(q); read != nil && !q.Unread {
 		if !q.Restores {
 			return nil, nil
@@ -149,14 +149,14 @@ func (l *Leader) readBack(ctx context.Context, ns *clusterpb.Namespace, q host.Q
 }
 
 // noteRead lets a read-back hold for as long as it took. Another would leave its own first bytes unread for just as long.
-func (l *Leader) noteRead(q host.Question, read map[packKey]bool, took time.Duration) {
+func (l *Leader) noteRead(q host.VerifyRequest, read map[packKey]bool, took time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.readBacks[commit{q.Group, q.Lease}] = readBack{read, time.Now().Add(max(took, leastReadLife))}
 }
 
 // lastRead returns the packs of a commit's read-back, which must not be changed, or nil if none holds.
-func (l *Leader) lastRead(q host.Question) map[packKey]bool {
+func (l *Leader) lastRead(q host.VerifyRequest) map[packKey]bool {
 	l.forgetOldReads()
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -186,11 +186,11 @@ func (c *batch) send(ctx context.Context, tasks []*task) {
 }
 
 func (c *batch) call(ctx context.Context, to transport.Peer, tasks []*task) ([]*repairpb.Outcome, error) {
-	message, patience := &repairpb.Batch{Format: wireFormat, Namespace: c.group, Rank: c.rank}, time.Duration(0)
+	message, timeout := &repairpb.Batch{Format: wireFormat, Namespace: c.group, Rank: c.rank}, time.Duration(0)
 	for _, t := range tasks {
-		message.Jobs, patience = append(message.Jobs, t.job), max(patience, patienceFor(t.job))
+		message.Jobs, timeout = append(message.Jobs, t.job), max(timeout, timeoutFor(t.job))
 	}
-	ctx, cancel := context.WithTimeout(ctx, 2*turnPatience+patience)
+	ctx, cancel := context.WithTimeout(ctx, 2*turnTimeout+timeout)
 	defer cancel()
 	// The round's other receipts wait for this answer.
 	ctx, stop := c.Maps.WhileUp(ctx, to.Node)

@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	answerPatience = 5 * time.Second
+	answerTimeout = 5 * time.Second
 	// So many reports apply in a millisecond or two.
 	reportsPerEntry = 64
 	// These are the shares of its time that a leader spends on checks, waiting for stores included.
@@ -110,7 +110,7 @@ func askStores(ctx context.Context, net *transport.Net, inventories []*pb.Invent
 // askStore asks about a few names at a time. A slow disk could not look at a whole page in the time that a silent one is given.
 func askStore(ctx context.Context, net *transport.Net, inventory *pb.Inventory) (lacking []byte, err error) {
 	for names := range slices.Chunk(inventory.Names, store.PromptShards*block.ShardNameBytes) {
-		ctx, cancel := context.WithTimeout(ctx, answerPatience)
+		ctx, cancel := context.WithTimeout(ctx, answerTimeout)
 		some, err := store.NewClient(net).Lacks(ctx, transport.Peer{Node: inventory.Node, Incarnation: inventory.Incarnation}, names)
 		if cancel(); err != nil {
 			return lacking, err

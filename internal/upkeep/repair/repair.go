@@ -72,7 +72,7 @@ func Start(c Config) *Repair {
 		r.planner = newPlanner(c)
 		r.running.Go(func() { r.planner.run(ctx) })
 		r.running.Go(func() { followCrashes(ctx, c) })
-		r.running.Go(func() { followWriteOffs(ctx, c) })
+		r.running.Go(func() { followDeadStores(ctx, c) })
 		r.running.Go(func() { checkAllStores(ctx, c) })
 	}
 	return r

@@ -211,11 +211,11 @@ func (r *rig) awaitTold() {
 	})
 }
 
-// destroy stops a store, and writes it off.
+// destroy stops a store, and declares it dead.
 func (r *rig) destroy(id uint32) {
 	r.mesh.Stop(id)
 	r.update(id, &clusterpb.UpdateNode{Down: new(true)})
-	r.update(id, &clusterpb.UpdateNode{WrittenOff: new(true)})
+	r.update(id, &clusterpb.UpdateNode{DeclaredDead: new(true)})
 }
 
 // forget makes a store lose the shard in one place of a pack.

@@ -11,8 +11,8 @@ import (
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
-// salvagePatience bounds the reading of lost packs, block by block, from stores that may be silent.
-const salvagePatience = time.Minute
+// salvageTimeout bounds the reading of lost packs, block by block, from stores that may be silent.
+const salvageTimeout = time.Minute
 
 // salvage saves the blocks that can still be read of packs that cannot.
 func (c Config) salvage(ctx context.Context, group uint64, lost []*pb.Need) error {
@@ -27,7 +27,7 @@ func (c Config) salvage(ctx context.Context, group uint64, lost []*pb.Need) erro
 	if len(places) == 0 {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, salvagePatience)
+	ctx, cancel := context.WithTimeout(ctx, salvageTimeout)
 	defer cancel()
 	return c.Salvage(ctx, ns, places)
 }

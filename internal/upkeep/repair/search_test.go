@@ -128,7 +128,7 @@ func TestAPassThatOnlyWaitedForItsTurnDoesNotRest(t *testing.T) {
 			t.Fatalf("it rests after %d tries", try)
 		}
 		p.pages, p.scanned, p.beganAt = 1, true, s.now
-		s.now = s.now.Add(maxRounds * turnPatience)
+		s.now = s.now.Add(maxRounds * turnTimeout)
 		if s.takeTally(p, tally{postponed: 76}, s.now) {
 			t.Fatal("it counts as stuck")
 		}

@@ -46,9 +46,9 @@ const (
 	maxWaitingBytes   = 32 << 20
 
 	// A job that has not begun by then goes back to its leader, which knows whether it is still wanted.
-	turnPatience = 4 * time.Second
+	turnTimeout = 4 * time.Second
 	// A job gets this long, and the time that its bytes take on a very crowded link.
-	basePatience          = 20 * time.Second
+	baseTimeout           = 20 * time.Second
 	slowestBytesPerSecond = 2 << 20
 )
 
@@ -101,7 +101,7 @@ func (w *worker) take(_ transport.Peer, data []byte, reply transport.Reply) {
 	if reply == nil {
 		return
 	}
-	b := &request{Batch: &repairpb.Batch{}, bytes: len(data), expiresAt: time.Now().Add(turnPatience), reply: reply, queued: true}
+	b := &request{Batch: &repairpb.Batch{}, bytes: len(data), expiresAt: time.Now().Add(turnTimeout), reply: reply, queued: true}
 	if b.UnmarshalVT(data) != nil || b.Format != wireFormat || len(b.Jobs) == 0 || slices.ContainsFunc(b.Jobs, malformed) {
 		reply(nil, errs.New(errs.Invalid, "a batch of repairs is malformed, or of an unknown format"))
 		return
@@ -275,9 +275,9 @@ func appendNodes(nodes []uint32, shards []*blockpb.Shard) []uint32 {
 	return nodes
 }
 
-// patienceFor allows for a rebuild, since a copy may fail.
-func patienceFor(job *repairpb.Job) time.Duration {
-	return basePatience + time.Duration((uint64(job.Pack.Size)+shardBytesOf(job))/slowestBytesPerSecond)*time.Second
+// timeoutFor allows for a rebuild, since a copy may fail.
+func timeoutFor(job *repairpb.Job) time.Duration {
+	return baseTimeout + time.Duration((uint64(job.Pack.Size)+shardBytesOf(job))/slowestBytesPerSecond)*time.Second
 }
 
 // start begins a batch's next job, and a few more if they are small, so that they share their reads and a sync. It is called with w.mu held.
@@ -310,7 +310,7 @@ func (w *worker) start(ctx context.Context, b *request, now time.Time) {
 }
 
 func (w *worker) rebuild(ctx context.Context, group uint64, jobs []*repairpb.Job) []*repairpb.Outcome {
-	ctx, cancel := context.WithTimeout(ctx, patienceFor(jobs[0]))
+	ctx, cancel := context.WithTimeout(ctx, timeoutFor(jobs[0]))
 	defer cancel()
 	outcomes := make([]*repairpb.Outcome, len(jobs))
 	var receipts []*blockpb.Shard

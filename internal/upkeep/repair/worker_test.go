@@ -154,7 +154,7 @@ func TestSmallShardsArePacedAndWhatMissesItsTurnComesBackUnwritten(t *testing.T)
 					t.Fatalf("job %d ended as %v, and reading its shard gives %v", i, outcome, err)
 				}
 			}
-			if most := c.perSecond*int(turnPatience/time.Second) + 1; stored < 1 || stored > most {
+			if most := c.perSecond*int(turnTimeout/time.Second) + 1; stored < 1 || stored > most {
 				t.Errorf("%d jobs were done, want at most %d", stored, most)
 			}
 		})

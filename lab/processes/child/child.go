@@ -16,8 +16,8 @@ import (
 	"time"
 )
 
-// Patience bounds the wait for what must happen, but has no promised time. It allows for a busy machine.
-const Patience = 90 * time.Second
+// Timeout bounds the wait for what must happen, but has no promised time. It allows for a busy machine.
+const Timeout = 90 * time.Second
 
 // Process is a child or a grandchild. Its handle cannot come to mean another process with the same ID.
 type Process struct{ *os.Process }
@@ -58,9 +58,9 @@ func (p *Process) ThreadsAre(state string) bool {
 	return len(threads) > 0
 }
 
-// Await reports whether the condition came true within Patience.
+// Await reports whether the condition came true within Timeout.
 func Await(condition func() bool) bool {
-	for deadline := time.Now().Add(Patience); !condition(); time.Sleep(time.Millisecond) {
+	for deadline := time.Now().Add(Timeout); !condition(); time.Sleep(time.Millisecond) {
 		if time.Now().After(deadline) {
 			return false
 		}
@@ -68,7 +68,7 @@ func Await(condition func() bool) bool {
 	return true
 }
 
-// AwaitEnd reports whether the process ended within Patience.
+// AwaitEnd reports whether the process ended within Timeout.
 func (p *Process) AwaitEnd() bool { return Await(func() bool { return !p.Alive() }) }
 
 // PeakBytes is the most memory that a living process has had resident.

@@ -47,7 +47,7 @@ func Ports(count int) (first int, reservation io.Closer, err error) {
 // for a moment after it is closed.
 func allFree(first, count int) bool {
 	for port := first; port < first+count; port++ {
-		if conn, err := net.DialTimeout("tcp", Loopback(port), Patience); err == nil {
+		if conn, err := net.DialTimeout("tcp", Loopback(port), Timeout); err == nil {
 			_ = conn.Close()
 			return false
 		}

@@ -14,7 +14,7 @@ _SOONEST_RENEWAL = 0.25
 # Within the 15 s after which one that writes looks abandoned, and holds its access key's other jobs to the cap.
 _LATEST_RENEWAL = 10
 # How many renewals may be unanswered at once, and the most seconds by which one holds up the next.
-_MOST_RENEWALS, _MOST_PATIENCE = 8, 4
+_MOST_RENEWALS, _LONGEST_TIMEOUT = 8, 4
 
 
 def begin(session: Session, at: Address, fields: Message) -> Message:
@@ -104,4 +104,4 @@ class Lease:
         while not left.wait(pause) and not gone.is_set() and room.acquire():
             (renewal := threading.Thread(target=renew, name=f"varve {self.ref}", daemon=True)).start()
             renewal.join(patience)
-            patience = min(2 * patience, _MOST_PATIENCE) if renewal.is_alive() else _SOONEST_RENEWAL
+            patience = min(2 * patience, _LONGEST_TIMEOUT) if renewal.is_alive() else _SOONEST_RENEWAL

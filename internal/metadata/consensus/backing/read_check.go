@@ -9,7 +9,7 @@ import (
 )
 
 // A fresh read shares the notes of commits, and so their syncs. But all that it needs of a notary is that this knows of no later start or era.
-// So while a note is slow, reads send a read check instead: a question that changes nothing, and waits for no disk. model/look.pml checks this.
+// So while a note is slow, reads send a read check instead: a question that changes nothing, and waits for no disk. model/read_check.pml checks this.
 
 // SlowNoteTicks have passed at least one whole tick.
 const SlowNoteTicks = 2

@@ -45,7 +45,7 @@ func (l *Log) discard(requests []request) []request {
 	for i := range requests {
 		bytes += requests[i].bytes
 	}
-	if l.config.RoomPatience > 0 && l.tail.end+bytes > l.current().bytes-l.voteBytes() && slices.ContainsFunc(requests, request.hasCommands) {
+	if l.config.RoomTimeout > 0 && l.tail.end+bytes > l.current().bytes-l.voteBytes() && slices.ContainsFunc(requests, request.hasCommands) {
 		// After a failure they are all answered with that.
 		_ = l.unlessFailed(func() (err error) { fits, err = l.makeRoom(bytes); return err })
 	}
@@ -81,10 +81,10 @@ func (l *Log) makeRoom(bytes int64) (fits bool, err error) {
 	return l.hasSpare() && !errs.NoRoom(l.current().file.Preallocate(0, l.tail.end+bytes+3*frameHeaderBytes)), nil
 }
 
-// hasSpare waits for one, and reports false only if the disk has been too full for that for Config.RoomPatience.
+// hasSpare waits for one, and reports false only if the disk has been too full for that for Config.RoomTimeout.
 func (l *Log) hasSpare() bool {
 	for l.spares.count() == 0 && l.failure() == nil && !l.hasty.Load() {
-		if since := l.spares.fullSince.Load(); since != nil && time.Since(*since) >= l.config.RoomPatience {
+		if since := l.spares.fullSince.Load(); since != nil && time.Since(*since) >= l.config.RoomTimeout {
 			return false
 		}
 		l.spares.urgent.Store(true)

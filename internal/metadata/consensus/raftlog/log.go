@@ -44,8 +44,8 @@ type Config struct {
 	Failed func(error)
 	// Served, if set, is called after the appends that shared a write have been told. It must not block.
 	Served func()
-	// RoomPatience is how long commands wait for room before they are discarded. With 0 they wait for good.
-	RoomPatience time.Duration
+	// RoomTimeout is how long commands wait for room before they are discarded. With 0 they wait for good.
+	RoomTimeout time.Duration
 	// Reached is a position that the log is known to have synced. To end before it is damage.
 	Reached Position
 }

@@ -21,8 +21,8 @@ func Census(rows *tables.Reader, h *pb.Header, q *pb.Census) *pb.Counted {
 	counted.Schemes, counted.Raising = storedSchemes(rows), counted.Raising || LeftWeak(rows, h)
 	said, told := newStores(q.GetStores()), LoadStores(rows)
 	counted.TooFewZones = slices.ContainsFunc(counted.Schemes, func(s *block.Scheme) bool { return block.ZoneLimit(s, told.ByZone) > max(1, int(s.Parity)) })
-	if q.GetHolder() != 0 && h.Fallbacks > 0 {
-		countHeldFallbacks(rows, counted, q.Holder, &said)
+	if q.GetHolder() != 0 && h.PreviousCopies > 0 {
+		countHeldPreviousCopies(rows, counted, q.Holder, &said)
 	}
 	news := slices.ContainsFunc(q.GetStores(), func(store *pb.Store) bool {
 		known := told.ByNode[store.Node]

@@ -102,7 +102,7 @@ func (s *Step) EnterCommit(commit *pb.Commit) {
 }
 
 // enterPacks takes in those of a commit or a batch. Where the namespace has a block already, the old copy gives way:
-// the stores have just vouched for the new one, while the old may have rotted without anyone knowing.
+// the stores have just verified the new one, while the old may have rotted without anyone knowing.
 // Only for a batch's pack does the gate leave an old copy that is stronger and whole, and that stays.
 func (s *Step) enterPacks(commit *pb.Commit) {
 	auto := s.policy().IsAuto(commit.Protection)

@@ -57,16 +57,16 @@ func (s *Step) unname(dropped, kept []flatShard) {
 	s.addGarbage(dropped)
 }
 
-// addGarbage makes garbage of some shards that their pack's row does not name, unless a fallback keeps them.
+// addGarbage makes garbage of some shards that their pack's row does not name, unless a previous copy keeps them.
 func (s *Step) addGarbage(shards []flatShard) {
-	fallbacks, open := fallbackFinder{rows: s.Rows, header: s.Header}, false
+	previousCopies, open := previousCopyFinder{rows: s.Rows, header: s.Header}, false
 	for i := range shards {
 		shard := Shard{shards[i].name(), shards[i].node, shards[i].incarnation}
 		if i == 0 || shard.Name.Lease != shards[i-1].namedBy.lease {
 			open = s.leases.Open[shard.Name.Lease] != nil
 		}
 		switch {
-		case fallbacks.keeps(shard.Name):
+		case previousCopies.keeps(shard.Name):
 		case open:
 			s.garbage.Early = append(s.garbage.Early, shard)
 		default:
@@ -82,7 +82,7 @@ func Judge(rows *tables.Reader, h *pb.Header, names []byte) ([]pb.Verdict, error
 		return nil, errs.New(errs.Invalid, "a verdict is given on at most %d whole names", MaxJudged)
 	}
 	verdicts := make([]pb.Verdict, 0, len(names)/block.ShardNameBytes)
-	shards, fallbacks := &shardFinder{rows: rows}, fallbackFinder{rows: rows, header: h}
+	shards, previousCopies := &shardFinder{rows: rows}, previousCopyFinder{rows: rows, header: h}
 	lease, ended := uint64(0), false
 	for encoded := range slices.Chunk(names, block.ShardNameBytes) {
 		name, _ := block.ParseShardName(encoded)
@@ -92,7 +92,7 @@ func Judge(rows *tables.Reader, h *pb.Header, names []byte) ([]pb.Verdict, error
 		verdict := pb.Verdict_VERDICT_WAIT
 		if ended {
 			verdict = pb.Verdict_VERDICT_ERASE
-			if row, _ := shards.find(name); row != nil || fallbacks.keeps(name) || schema.Quarantined(h, name.Lease) {
+			if row, _ := shards.find(name); row != nil || previousCopies.keeps(name) || schema.Quarantined(h, name.Lease) {
 				verdict = pb.Verdict_VERDICT_KEEP
 			}
 		}

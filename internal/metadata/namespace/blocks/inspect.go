@@ -132,7 +132,7 @@ type inspector struct {
 func newInspector(s Stores, h *pb.Header) *inspector {
 	in := &inspector{Stores: s, zoneLimits: map[[2]uint32]int{}, awaitedIn: map[string]int{}}
 	for _, store := range s.ByNode {
-		if store.Down && !store.WrittenOff && !store.Absent {
+		if store.Down && !store.DeclaredDead && !store.Absent {
 			in.awaitedIn[store.Zone]++
 		}
 		if staying(store) && !store.Down && store.JoinedIndex > h.MendedIndex && store.JoinedAmong > 0 {
@@ -199,7 +199,7 @@ func (in *inspector) repairNeed(pack *blockpb.Pack, missing, leaving []uint32) *
 // awaited reports whether a shard is on a node that is down, and is still expected back.
 func (in *inspector) awaited(shard *blockpb.Shard) bool {
 	store := in.ByNode[shard.Node]
-	return store.Down && !store.WrittenOff && !in.gone(shard)
+	return store.Down && !store.DeclaredDead && !in.gone(shard)
 }
 
 func (in *inspector) inOutage(shard *blockpb.Shard) bool {

@@ -23,8 +23,8 @@ const (
 
 	// The first byte of a page's `from` says how the check goes. A pack's place in a layout, or its ID, follows.
 	ByTable, byLayouts = 't', 'l'
-	// A list of what a node holds goes on from a pack's lane and ID, or from this byte, which is no lane, and a fallback's key.
-	amongFallbacks = 0xff
+	// A list of what a node holds goes on from a pack's lane and ID, or from this byte, which is no lane, and a previous copy's key.
+	amongPreviousCopies = 0xff
 )
 
 // TakeInventory lists what stores should have. After a crash a store's disk may be older than it looks (rule 8), and a
@@ -72,8 +72,8 @@ func TakeInventory(rows *tables.Reader, q *pb.TakeInventory) *pb.Inventories {
 	return page
 }
 
-// FromFallbacks is the `from` of a list of what a node holds that leaves out its packs.
-func FromFallbacks() []byte { return []byte{amongFallbacks} }
+// FromPreviousCopies is the `from` of a list of what a node holds that leaves out its packs.
+func FromPreviousCopies() []byte { return []byte{amongPreviousCopies} }
 
 // ListHeld returns a page of the packs, and then of the previous copies, that have a shard on some nodes.
 func ListHeld(rows *tables.Reader, q *pb.ListHeld) *pb.Held {
@@ -81,7 +81,7 @@ func ListHeld(rows *tables.Reader, q *pb.ListHeld) *pb.Held {
 	held := func(shard *blockpb.Shard) bool {
 		return shard.Node == q.GetNode() || slices.Contains(q.GetMoreNodes(), shard.Node)
 	}
-	from, pastPacks := bytes.CutPrefix(q.GetFrom(), []byte{amongFallbacks})
+	from, pastPacks := bytes.CutPrefix(q.GetFrom(), []byte{amongPreviousCopies})
 	if !pastPacks {
 		next := pageByLayouts(rows, from, held, func(pack *blockpb.Pack) {
 			page.Packs = append(page.Packs, WithoutBlocks(pack))
@@ -91,10 +91,10 @@ func ListHeld(rows *tables.Reader, q *pb.ListHeld) *pb.Held {
 			return page
 		}
 	}
-	s := &surveyor{Survey: &pb.Survey{Fallbacks: from, MostBytes: math.MaxUint64}, rows: rows, known: &Cache{}}
-	page.Fallbacks = s.fallbacks(nil, held)
-	if len(page.Fallbacks.Next) > 0 {
-		page.Next = schema.TextKey(amongFallbacks, page.Fallbacks.Next)
+	s := &surveyor{Survey: &pb.Survey{PreviousCopies: from, MostBytes: math.MaxUint64}, rows: rows, known: &Cache{}}
+	page.PreviousCopies = s.previousCopies(nil, held)
+	if len(page.PreviousCopies.Next) > 0 {
+		page.Next = schema.TextKey(amongPreviousCopies, page.PreviousCopies.Next)
 	}
 	return page
 }

@@ -36,7 +36,7 @@ func FindLosses(rows *tables.Reader, h *pb.Header, unmarked []uint32, lookFirst 
 	if lookFirst && !anyLost(rows, &l.stores) {
 		return nil
 	}
-	for _, place := range FallbackPlaces(rows, func([]byte) bool { return true }) {
+	for _, place := range PreviousCopyPlaces(rows, func([]byte) bool { return true }) {
 		if !BeyondParity(place.Pack, l.stores.lost) {
 			l.fallenBack[string(place.Block.Sha256)] = true
 		}
@@ -75,11 +75,11 @@ func (s *Step) KnownLost(file *pb.File) (lost bool) {
 	return lost
 }
 
-// ErrLost refuses a file that is KnownLost. It is not damaged if fallbacks have all that it has lost, since the leader moves that again.
-// If their stores have been asked about the commit, those know more than the rows.
-func (s *Step) ErrLost(file *pb.File, subject, path string, fallbacksAsked bool) *errs.Error {
+// ErrLost refuses a file that is KnownLost. It is not damaged if previous copies have all that it has lost, since the leader moves
+// that again. If their stores have been asked about the commit, those know more than the rows.
+func (s *Step) ErrLost(file *pb.File, subject, path string, previousCopiesAsked bool) *errs.Error {
 	damaged := errs.New(errs.Damaged, subject+" has lost more than its protection covers; nothing was applied", path)
-	if fallbacksAsked || s.LoggedBefore(apply.Format4) || s.Header.Fallbacks == 0 {
+	if previousCopiesAsked || s.LoggedBefore(apply.Format4) || s.Header.PreviousCopies == 0 {
 		return damaged
 	}
 	lost := map[string]bool{}
@@ -88,7 +88,7 @@ func (s *Step) ErrLost(file *pb.File, subject, path string, fallbacksAsked bool)
 			lost[string(b.Sha256)] = true
 		}
 	}
-	for _, place := range FallbackPlaces(s.Rows, func(hash []byte) bool { return lost[string(hash)] }) {
+	for _, place := range PreviousCopyPlaces(s.Rows, func(hash []byte) bool { return lost[string(hash)] }) {
 		if !BeyondParity(place.Pack, s.stores.lost) {
 			delete(lost, string(place.Block.Sha256))
 		}

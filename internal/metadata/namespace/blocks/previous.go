@@ -16,16 +16,16 @@ import (
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
-// A pack can be lost after its stores have vouched for it and before its entry applies, and no earlier question excludes that.
-// So a pack that gives up a living block, to an upload or to a swap, stays as a previous copy (a fallback): its row goes on naming
+// A pack can be lost after its stores have verified it and before its entry applies, and no earlier verification excludes that.
+// So a pack that gives up a living block, to an upload or to a swap, stays as a previous copy: its row goes on naming
 // its shards. The leader releases it once the stores have read the new pack, after the entry. If they cannot, it moves the block
 // again, from the previous copy (rule 6).
 //
 // One row, a Moves, lists all that an entry has moved. Each pack's row counts the lists that hold it.
 
 const (
-	// MaxRelieved bounds the keys of one Relieve, and so a page of previous copies.
-	MaxRelieved = 1000
+	// MaxReleasedCopies bounds the keys of one ReleaseCopies, and so a page of previous copies.
+	MaxReleasedCopies = 1000
 	// The key of a Moves releases all its packs. With a place in its list, it releases one.
 	MovesKeyBytes, previousKeyBytes = schema.NumberedBytes, schema.NumberedBytes + 4
 	// movedBlockBytes are a hash, the place of its pack in the list, its offset there and its size.
@@ -54,7 +54,7 @@ func (s *Step) keepPreviousCopies() {
 	case len(moves.Packs) == 0:
 	case s.Header.Level == level.Zero:
 		for _, row := range s.known.previousCopies(s.Rows, moves) {
-			s.addFallback(row)
+			s.addPreviousCopy(row)
 		}
 	default:
 		for _, row := range s.known.vacated {
@@ -63,8 +63,8 @@ func (s *Step) keepPreviousCopies() {
 				row.holds++
 			}
 		}
-		s.Batch.Put(schema.NumberKey(schema.Fallbacks, s.Index), moves)
-		s.Header.Fallbacks++
+		s.Batch.Put(schema.NumberKey(schema.PreviousCopies, s.Index), moves)
+		s.Header.PreviousCopies++
 		s.Header.Moves++
 	}
 }
@@ -86,11 +86,11 @@ func namedShards(row *pb.Pack) *blockpb.Pack {
 }
 
 // previousCopies returns each pack of the list with the blocks that it gave up, or nil in the place of one that has been released.
-func (known *Cache) previousCopies(rows *tables.Reader, moves *pb.Moves) (copies []*pb.Fallback) {
+func (known *Cache) previousCopies(rows *tables.Reader, moves *pb.Moves) (copies []*pb.PreviousCopy) {
 	for id := range slices.Chunk(moves.Packs, schema.PackIDBytes) {
-		var previous *pb.Fallback
+		var previous *pb.PreviousCopy
 		if name := parsePackName(id); name != (PackName{}) {
-			previous = &pb.Fallback{Pack: WithoutBlocks(known.memory.messages.decode(rows, &known.namedPack(rows, name).flatPack))}
+			previous = &pb.PreviousCopy{Pack: WithoutBlocks(known.memory.messages.decode(rows, &known.namedPack(rows, name).flatPack))}
 		}
 		copies = append(copies, previous)
 	}
@@ -104,19 +104,19 @@ func (known *Cache) previousCopies(rows *tables.Reader, moves *pb.Moves) (copies
 	return copies
 }
 
-// Relieve does nothing the second time, since a key names the entry that made it.
-func (s *Step) Relieve(keys [][]byte) *pb.Result {
+// ReleaseCopies does nothing the second time, since a key names the entry that made it.
+func (s *Step) ReleaseCopies(keys [][]byte) *pb.Result {
 	malformedKey := func(key []byte) bool {
 		listed := s.Header.Level >= level.One && (len(key) == MovesKeyBytes || len(key) == previousKeyBytes)
-		return !listed && len(key) != FallbackKeyBytes || key[0] != schema.Fallbacks
+		return !listed && len(key) != PreviousCopyKeyBytes || key[0] != schema.PreviousCopies
 	}
-	if len(keys) > MaxRelieved || slices.ContainsFunc(keys, malformedKey) {
-		return apply.Failed(errs.New(errs.Invalid, "one entry ends at most %d fallbacks, by their keys", MaxRelieved))
+	if len(keys) > MaxReleasedCopies || slices.ContainsFunc(keys, malformedKey) {
+		return apply.Failed(errs.New(errs.Invalid, "one entry ends at most %d fallbacks, by their keys", MaxReleasedCopies))
 	}
-	for released := 0; len(keys) > 0 && released < MaxRelieved; {
+	for released := 0; len(keys) > 0 && released < MaxReleasedCopies; {
 		n := 1
-		if len(keys[0]) == FallbackKeyBytes {
-			s.endFallback(keys[0])
+		if len(keys[0]) == PreviousCopyKeyBytes {
+			s.endPreviousCopy(keys[0])
 		} else {
 			for n < len(keys) && len(keys[n]) == previousKeyBytes && bytes.HasPrefix(keys[n], keys[0][:MovesKeyBytes]) {
 				n++
@@ -156,7 +156,7 @@ func (s *Step) releaseListed(keys [][]byte) (released int) {
 		return released
 	}
 	s.Batch.Delete(rowKey)
-	s.Header.Fallbacks--
+	s.Header.PreviousCopies--
 	s.Header.Moves--
 	return released
 }

@@ -12,30 +12,30 @@ import (
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
-// At level 0 a previous copy is a row of its own, a Fallback, for each pack and entry. This is how its entries write those,
+// At level 0 a previous copy is a row of its own for each pack and entry. This is how its entries write those,
 // and how the ones that it has left keep their shards and end.
 
-const FallbackKeyBytes = 1 + schema.PackIDBytes + 8
+const PreviousCopyKeyBytes = 1 + schema.PackIDBytes + 8
 
-// addFallback writes a row for each ID that the pack's shards are named by, since a verdict has only the name to go by.
-func (s *Step) addFallback(row *pb.Fallback) {
+// addPreviousCopy writes a row for each ID that the pack's shards are named by, since a verdict has only the name to go by.
+func (s *Step) addPreviousCopy(row *pb.PreviousCopy) {
 	pack := row.Pack
 	for i, shard := range pack.Shards {
 		id := cmp.Or(shard.Replacement, pack.Id)
 		if !slices.ContainsFunc(pack.Shards[:i], func(other *blockpb.Shard) bool { return SamePack(cmp.Or(other.Replacement, pack.Id), id) }) {
-			s.Batch.Put(binary.BigEndian.AppendUint64(schema.IDKey(schema.Fallbacks, id), s.Index), row)
-			s.Header.Fallbacks++
+			s.Batch.Put(binary.BigEndian.AppendUint64(schema.IDKey(schema.PreviousCopies, id), s.Index), row)
+			s.Header.PreviousCopies++
 		}
 	}
 }
 
-func (s *Step) endFallback(key []byte) {
-	row, living := &pb.Fallback{}, &pb.Pack{}
+func (s *Step) endPreviousCopy(key []byte) {
+	row, living := &pb.PreviousCopy{}, &pb.Pack{}
 	if !s.Rows.Get(key, row) {
 		return
 	}
 	s.Batch.Delete(key)
-	s.Header.Fallbacks--
+	s.Header.PreviousCopies--
 	pack, id := row.Pack, packOfKey(key[:1+schema.PackIDBytes])
 	s.Rows.Get(schema.PackKey(pack.GetId()), living)
 	s.addGarbage(flatten(nil, pack.GetId(), slices.DeleteFunc(pack.GetShards(), func(shard *blockpb.Shard) bool {
@@ -43,24 +43,24 @@ func (s *Step) endFallback(key []byte) {
 	})))
 }
 
-// fallbackFinder reads the rows once for neighbouring shards of one ID.
-type fallbackFinder struct {
+// previousCopyFinder reads the rows once for neighbouring shards of one ID.
+type previousCopyFinder struct {
 	rows   *tables.Reader
 	header *pb.Header
 	name   PackName
 	packs  []*blockpb.Pack
 }
 
-func (f *fallbackFinder) keeps(name block.ShardName) bool {
-	if f.header.Fallbacks == f.header.Moves {
+func (f *previousCopyFinder) keeps(name block.ShardName) bool {
+	if f.header.PreviousCopies == f.header.Moves {
 		return false
 	}
 	if id := packNameOf(name); id != f.name {
 		f.name, f.packs = id, nil
-		cursor := f.rows.ScanPrefix(id.appendTo(schema.TableKey(schema.Fallbacks)))
+		cursor := f.rows.ScanPrefix(id.appendTo(schema.TableKey(schema.PreviousCopies)))
 		defer cursor.Close()
 		for ; cursor.Valid(); cursor.Next() {
-			row := &pb.Fallback{}
+			row := &pb.PreviousCopy{}
 			cursor.Read(row)
 			f.packs = append(f.packs, row.Pack)
 		}

@@ -20,10 +20,10 @@ import (
 func MayBeWeak(h *pb.Header) bool { return h.RaisedIndex != 0 || doubtsOldRaise(h) }
 
 // weak goes through a page of the packs, and keeps those of their live blocks that should be stronger.
-// It does not get past a pack that only stores which are written off keep from that, since no pass would follow their return.
+// It does not get past a pack that only stores which are declared dead keep from that, since no pass would follow their return.
 func (s *surveyor) weak(h *pb.Header) (*pb.Weak, *errs.Error) {
 	stores, from := LoadStores(s.rows), s.Weak
-	allBack := stores.withNoneWrittenOff()
+	allBack := stores.withNoneDeclaredDead()
 	policy, withAllBack := stores.Policy(h), allBack.Policy(h)
 	found := &pb.Weak{Settings: h.Settings, RaisedIndex: h.RaisedIndex, TroubleIndex: h.TroubleIndex}
 	found.AwaitsZones = slices.ContainsFunc(storedSchemes(s.rows), policy.AwaitsZones)
@@ -59,13 +59,13 @@ func (s *surveyor) weak(h *pb.Header) (*pb.Weak, *errs.Error) {
 	return found, nil
 }
 
-// withNoneWrittenOff is for asking what would be if those stores came back.
-func (s *Stores) withNoneWrittenOff() Stores {
+// withNoneDeclaredDead is for asking what would be if those stores came back.
+func (s *Stores) withNoneDeclaredDead() Stores {
 	back := Stores{ByNode: map[uint32]*pb.Store{}}
 	for node, store := range s.ByNode {
-		if store.WrittenOff {
+		if store.DeclaredDead {
 			store = store.CloneVT()
-			store.WrittenOff = false
+			store.DeclaredDead = false
 		}
 		back.ByNode[node] = store
 	}

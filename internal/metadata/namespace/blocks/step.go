@@ -6,7 +6,7 @@
 //	gate, receipts, owed   whether a pack may enter: its lease, its stores, and its strength
 //	enter, packs, cache    the rows that it gets, and the counts of references that keep them
 //	swap, slices, survey   how upkeep moves blocks to other packs
-//	previous, fallbacks    the copy that stays until the new one has been read
+//	previous*              the copy that stays until the new one has been read
 //	layouts, inspect       which packs are in need; repair replaces their shards, and raise finds the weak
 //	garbage                which shards nothing names, and the verdict that lets a store erase one
 //
@@ -31,7 +31,7 @@ type Step struct {
 	garbage *Garbage
 
 	known Cache
-	// unentered are the blocks that a batch brought, and whose rows still point to older copies, which no store has vouched for.
+	// unentered are the blocks that a batch brought, and whose rows still point to older copies, which no store has verified.
 	unentered map[block.Hash]bool
 	// These are for the gate.
 	uploadedSizes sets.RowSet[block.Hash, uint32]

@@ -76,7 +76,7 @@ func (s *Stores) count() {
 	}
 }
 
-func staying(store *pb.Store) bool { return !store.Absent && !store.WrittenOff && !store.Draining }
+func staying(store *pb.Store) bool { return !store.Absent && !store.DeclaredDead && !store.Draining }
 
 func (s *Stores) stayingBeside(newcomer *pb.Store) (count uint64) {
 	for _, store := range s.ByNode {
@@ -127,7 +127,7 @@ func (s *Step) learn(old, store *pb.Store) {
 		store.CrashIndex = s.Index
 	}
 	store.Layouts, store.Used = old.GetLayouts(), old.GetUsed()
-	moved := store.JoinedIndex == s.Index || store.Down != old.Down || store.WrittenOff != old.WrittenOff || store.Draining != old.Draining
+	moved := store.JoinedIndex == s.Index || store.Down != old.Down || store.DeclaredDead != old.DeclaredDead || store.Draining != old.Draining
 	if moved && troubles(h, old, store) {
 		h.TroubleIndex = s.Index
 	}

@@ -52,8 +52,8 @@ func Survey(rows *tables.Reader, h *pb.Header, q *pb.Survey, known *Cache, memor
 		answer.Recodables = s.recodable(h)
 	case q.GetWeak() != nil:
 		answer.Weak, answer.Error = s.weak(h)
-	case q != nil && q.Fallbacks != nil:
-		answer.Fallbacks = s.fallbacks(h.Settings, func(*blockpb.Shard) bool { return true })
+	case q != nil && q.PreviousCopies != nil:
+		answer.PreviousCopies = s.previousCopies(h.Settings, func(*blockpb.Shard) bool { return true })
 	default:
 		s.rewritable(h)
 	}

@@ -106,7 +106,7 @@ func walkHoldings(open map[uint64]*pb.Lease, unused map[uint64]uint64, asking *p
 			continue
 		}
 		bytes, other := StagedBytes(lease)+unused[lease.Id], uint64(0)
-		if jobOf(lease) != jobOf(asking) && t.GetKind() != pb.Transaction_KIND_SPILL {
+		if jobOf(lease) != jobOf(asking) && t.GetKind() != pb.Transaction_KIND_IMPLICIT {
 			other = bytes
 		}
 		all = holding{all.bytes + bytes, all.otherJobsBytes + other}

@@ -98,7 +98,7 @@ func (s Step) checkCap(lease *pb.Lease, r *pb.Reserve) (spareBytes uint64, err e
 		again += schema.Less(StagedBytes(lease), schema.Less(t.Transaction.GetReservedBytes(), StagedBytes(t)))
 	}
 	if extra > room {
-		// All that an own lease has published is in its upload's spill, and so is staged still.
+		// All that an own lease has published is in its upload's implicit transaction, and so is staged still.
 		if need := r.GetNeedBytes(); lease.Own && !lease.Upkeep && lease.BudgetBytes > 0 && now.outgrown(need, limit) {
 			return 0, s.NeverFits(raiseStaging, "the upload has grown to %d bytes; the namespace stages at most %d for large ones, and gateways keep %d "+
 				"of those for small writes; its owner can raise that", need, limit, now.sharedBytes)

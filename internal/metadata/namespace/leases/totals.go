@@ -50,7 +50,7 @@ type holderTotals struct {
 	leases, transactions uint64
 	// bytes are staged or reserved, and transactionBytes are the part of them that only the end of a transaction will free.
 	bytes, transactionBytes uint64
-	// jobBytes, and their part in transactions, leave out the spills. The maps split them up.
+	// jobBytes, and their part in transactions, leave out the implicit transactions. The maps split them up.
 	jobBytes, transactionJobBytes uint64
 	byJob, transactionsByJob      map[uint64]uint64
 	written                       sets.Ordered
@@ -203,9 +203,10 @@ func (c counted) heldBytes() uint64 {
 	return max(c.staged, schema.Less(c.lease.Transaction.ReservedBytes, c.parts))
 }
 
-// jobBytes is 0 for a spill, which may be the very upload's that asks. If it is not, its own upload has a lease too, or it is being committed.
+// jobBytes is 0 for an implicit transaction, which may be the very upload's that asks. If it is not, its own upload has a lease too,
+// or it is being committed.
 func (c counted) jobBytes() uint64 {
-	if c.lease.GetTransaction().GetKind() == pb.Transaction_KIND_SPILL {
+	if c.lease.GetTransaction().GetKind() == pb.Transaction_KIND_IMPLICIT {
 		return 0
 	}
 	return c.staged + c.unused

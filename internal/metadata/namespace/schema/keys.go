@@ -38,17 +38,17 @@ const (
 	Members  = 'M' // scheme, disks, lane, lease, writer, number → Mark, for each pack
 
 	// Repair and re-coding. What the loss of a node calls for has no table: Inspect derives it from the layouts.
-	Replacements = 'w' // a replacement's lease, writer, number → the PackId of the pack that has shards of that name
-	Recodable    = 'R' // logged time of entry plus 1, lease, writer, number → Contents
-	Fallbacks    = 'F' // entry → Moves; from level 0: the lease, writer, number in some shards' names, entry → Fallback
+	Replacements   = 'w' // a replacement's lease, writer, number → the PackId of the pack that has shards of that name
+	Recodable      = 'R' // logged time of entry plus 1, lease, writer, number → Contents
+	PreviousCopies = 'F' // entry → Moves; from level 0: the lease, writer, number in some shards' names, entry → PreviousCopy
 
 	// Leases and transactions.
-	Leases  = 'l' // ID → Lease
-	Fates   = 't' // ref → Fate
-	Intents = 'i' // lease, path → Intent
-	Claims  = 'j' // lease, folder or path → Mark: the transaction rests on what its base has there
-	Changes = 'C' // lease, the folder or path that it reads, NUL, entry, place in the entry → a spill's Change
-	Holds   = 'h' // lease, hash → Mark: a reference to the block
+	Leases              = 'l' // ID → Lease
+	TransactionOutcomes = 't' // ref → TransactionOutcome
+	Intents             = 'i' // lease, path → Intent
+	Claims              = 'j' // lease, folder or path → Mark: the transaction rests on what its base has there
+	Changes             = 'C' // lease, the folder or path that it reads, NUL, entry, place in the entry → an implicit transaction's Change
+	Holds               = 'h' // lease, hash → Mark: a reference to the block
 
 	// Collection.
 	Pins     = 'r' // version → Pin

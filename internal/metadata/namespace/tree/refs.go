@@ -135,5 +135,5 @@ func snapshotOfDay(rows *tables.Reader, ref string) string {
 // NamesBranch reports whether a name has ever been a branch's. A replica that finds a snapshot under a name may
 // therefore serve it, however stale it is.
 func NamesBranch(rows *tables.Reader, name string) bool {
-	return rows.Get(schema.TextKey(schema.Fates, name), &pb.Fate{})
+	return rows.Get(schema.TextKey(schema.TransactionOutcomes, name), &pb.TransactionOutcome{})
 }

@@ -24,8 +24,8 @@ type Walk struct {
 
 	// A folder may have far more dead files than there have been changes since this version. Once the
 	// walk has wasted as many steps as those would take, it goes by them instead of by the dead.
-	patience int
-	recent   []string
+	timeout int
+	recent  []string
 }
 
 // Walk begins at a path. The caller must close it.
@@ -44,7 +44,7 @@ func (t Tree) Walk(prefix, from string) *Walk {
 	if t.Version < t.Header.Head {
 		w.dead = scan(func(path string) []byte { return schema.TextKey(schema.DeadFiles, path) })
 		if changes := t.Header.Changes - t.changesTo(t.Version); changes <= maxRecentChanges && !t.WithTombstones {
-			w.patience = 1 + int(changes)/4
+			w.timeout = 1 + int(changes)/4
 		}
 	}
 	return w
@@ -153,9 +153,9 @@ func (w *Walk) takeDead(path string, decided bool) (file *pb.File) {
 		}
 	}
 	w.dead.Seek(schema.AfterDeadFiles(path))
-	if !decided && file == nil && w.patience > 0 {
-		w.patience--
-		if w.patience == 0 {
+	if !decided && file == nil && w.timeout > 0 {
+		w.timeout--
+		if w.timeout == 0 {
 			if recent, few := w.changedPaths(w.Version, w.Header.Head, w.prefix, path+"\x00"); few {
 				w.dead.Close()
 				w.dead, w.recent = nil, recent

@@ -41,7 +41,7 @@ func rot(path string) error {
 	return errors.Join(err, file.Close())
 }
 
-// The test is the gateway, or the mover, whose proposal is held up after all the new pack's stores have vouched for it.
+// The test is the gateway, or the mover, whose proposal is held up after all the new pack's stores have verified it.
 func TestAPackThatIsLostOnItsWayToTheLogDestroysNoOlderCopy(t *testing.T) {
 	t.Parallel()
 	for by, takeOver := range map[string]func(old, fresh *blockpb.Pack, id *varvepb.RequestId) *pb.Command{
@@ -81,7 +81,7 @@ func TestAPackThatIsLostOnItsWayToTheLogDestroysNoOlderCopy(t *testing.T) {
 	}
 }
 
-// The block has three fallbacks, of which only the oldest can be read, and every replica has restarted since they were made.
+// The block has three previous copies, of which only the oldest can be read, and every replica has restarted since they were made.
 func TestABlockComesBackThroughSeveralPacksThatWereLostInTurn(t *testing.T) {
 	r, data := newRig(t), random(store.SmallBytes+4096)
 	ns := r.create("tiles", 4*store.SmallBytes)
@@ -116,7 +116,7 @@ func TestABlockComesBackThroughSeveralPacksThatWereLostInTurn(t *testing.T) {
 	r.wantFiles(ns, files{"cited": data})
 }
 
-func TestACopyThatWaitsForAFallbackSucceedsOnceTheLeaderHasMovedItsBlock(t *testing.T) {
+func TestACopyThatWaitsForAPreviousCopySucceedsOnceTheLeaderHasMovedItsBlock(t *testing.T) {
 	r, data := newRig(t), random(store.SmallBytes+4096)
 	ns := r.create("tiles", 4*store.SmallBytes)
 	r.commit(ns, files{"cited": data})

@@ -13,7 +13,7 @@ import (
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
-func TestADrainedNodeIsNotRemovedUntilItsFallbacksHaveEnded(t *testing.T) {
+func TestADrainedNodeIsNotRemovedUntilItsPreviousCopiesHaveEnded(t *testing.T) {
 	r := newRig(t)
 	old := r.publish("cited")
 	r.lose(r.supersede("cited", old), 0, 1, 2)
@@ -28,15 +28,15 @@ func TestADrainedNodeIsNotRemovedUntilItsFallbacksHaveEnded(t *testing.T) {
 	r.wantWords(r.remove(node), "still draining, with shards of 1 packs")
 
 	r.publish("cited")
-	answer, _, err := r.meta.Query(t.Context(), r.ns, &pb.Query{Op: &pb.Query_Survey{Survey: &pb.Survey{Fallbacks: []byte{}, MostBytes: 1 << 20}}})
+	answer, _, err := r.meta.Query(t.Context(), r.ns, &pb.Query{Op: &pb.Query_Survey{Survey: &pb.Survey{PreviousCopies: []byte{}, MostBytes: 1 << 20}}})
 	must(t, err)
-	for _, found := range answer.Fallbacks.Found {
-		r.propose(&pb.Command{Op: &pb.Command_Relieve{Relieve: &pb.Relieve{Keys: [][]byte{found.Key}}}})
+	for _, found := range answer.PreviousCopies.Found {
+		r.propose(&pb.Command{Op: &pb.Command_ReleaseCopies{ReleaseCopies: &pb.ReleaseCopies{Keys: [][]byte{found.Key}}}})
 	}
 	must(t, r.remove(node))
 }
 
-func TestANodeWithTheLastCopyInAFallbackIsNotRemovedThoughNoLossIsReported(t *testing.T) {
+func TestANodeWithAPreviousCopyThatIsTheLastIsNotRemovedThoughNoLossIsReported(t *testing.T) {
 	r := newRig(t)
 	old := r.publish("cited")
 	r.lose(r.supersede("cited", old), 0, 1, 2)
@@ -45,7 +45,7 @@ func TestANodeWithTheLastCopyInAFallbackIsNotRemovedThoughNoLossIsReported(t *te
 	r.wantWords(r.remove(old.Shards[0].Node), "may be lost for good")
 }
 
-func TestAFallbackHoldsUpNoRemovalWhileItsBlockCanBeReadWithoutTheNode(t *testing.T) {
+func TestAPreviousCopyHoldsUpNoRemovalWhileItsBlockCanBeReadWithoutTheNode(t *testing.T) {
 	t.Parallel()
 	for _, left := range []string{"successor", "fallback"} {
 		t.Run("from the "+left, func(t *testing.T) {
@@ -95,12 +95,12 @@ func TestOkToStopDoesNotGiveUpALastCopyThatItsStoreFailsToAnswerFor(t *testing.T
 	last := old.Shards[0].Node
 	stop := removal{Fleet: r.Fleet, nodes: []uint32{last}, answered: r.callOut(r.maps.Map()).answered}
 	r.mesh.Stop(last)
-	if count, err := stop.lastFallbacks(t.Context(), r.ns); count == 0 {
+	if count, err := stop.lastPreviousCopies(t.Context(), r.ns); count == 0 {
 		t.Fatalf("no pack needs the node (%v)", err)
 	}
 }
 
-func TestOkToStopSeesALastCopyInAFallback(t *testing.T) {
+func TestOkToStopSeesAPreviousCopyThatIsTheLast(t *testing.T) {
 	r := newRig(t)
 	old := r.publish("cited")
 	fresh := r.supersede("cited", old)
@@ -112,7 +112,7 @@ func TestOkToStopSeesALastCopyInAFallback(t *testing.T) {
 }
 
 // Nothing here moves the block again, as nothing can while too few stores are left for the pack that is lost.
-func TestABlockReadsFromItsFallbackUntilItHasMovedAgain(t *testing.T) {
+func TestABlockReadsFromItsPreviousCopyUntilItHasMovedAgain(t *testing.T) {
 	r := newRig(t)
 	old := r.publish("cited")
 	fresh := r.supersede("cited", old)
@@ -142,7 +142,7 @@ func (r *rig) commitChange(change *varvepb.Change) error {
 	return err
 }
 
-func TestAFileThatOnlyAFallbackHasIsUnavailableToACopyAndNotDamaged(t *testing.T) {
+func TestAFileThatOnlyAPreviousCopyHasIsUnavailableToACopyAndNotDamaged(t *testing.T) {
 	t.Parallel()
 	copied := &varvepb.Change{Path: "copy", Op: &varvepb.Change_Copy{Copy: &varvepb.Copy{From: "cited", FromRef: "v1"}}}
 	restored := &varvepb.Change{Recursive: true, Op: &varvepb.Change_Restore{Restore: &varvepb.Restore{FromRef: "v1"}}}
@@ -175,7 +175,7 @@ func TestAFileThatOnlyAFallbackHasIsUnavailableToACopyAndNotDamaged(t *testing.T
 	}
 }
 
-func TestACopyIsDamagedIfItsFallbackHadOneLossKnownAndHasOthersSince(t *testing.T) {
+func TestACopyIsDamagedIfItsPreviousCopyHadOneLossKnownAndHasOthersSince(t *testing.T) {
 	r := newRig(t)
 	old := r.publish("cited")
 	r.lose(old, 0)

@@ -23,12 +23,12 @@ import (
 
 const longestHoldMs = 20_000
 
-func refuseOvertaken() *pb.Result {
-	return &pb.Result{Overtaken: true, Error: errs.New(errs.Unavailable, "another write has overtaken the stores' check of its bytes; nothing was applied")}
+func refuseChangedSource() *pb.Result {
+	return &pb.Result{SourceChanged: true, Error: errs.New(errs.Unavailable, "another write has overtaken the stores' check of its bytes; nothing was applied")}
 }
 
-// presentSources spares a batch's overtaken copy the query before its next attempt, which would cost it a second beat (journal 241).
-// It is nil unless it has all the stored bytes that the commit names.
+// presentSources spares a batch's copy, whose source has changed, the query before its next attempt, which would cost it a second beat
+// (journal 241). It is nil unless it has all the stored bytes that the commit names.
 func (s step) presentSources(commit *pb.Commit) *pb.SourceRanges {
 	if s.Header.Level == level.Zero || s.decoded.command.GetBatch() == nil {
 		return nil
@@ -93,8 +93,8 @@ func (s step) hasMoved(commit *pb.Commit) bool {
 	})
 }
 
-// overtakenIn is for a write to a transaction. A spill is asked about later.
-func (s step) overtakenIn(lease *pb.Lease, commit *pb.Commit) bool {
+// sourceChangedIn is for a write to a transaction. An implicit transaction is asked about later.
+func (s step) sourceChangedIn(lease *pb.Lease, commit *pb.Commit) bool {
 	written := len(commit.AskedStamp) > 0 && !bytes.Equal(commit.AskedStamp, Stamp(lease))
 	return lease.Transaction.Kind == pb.Transaction_KIND_LONG && commit.Unconfirmed == nil && (written || s.hasSlid(commit) || s.hasMoved(commit))
 }
@@ -139,7 +139,7 @@ func (s step) refuseLate(lease *pb.Lease, commit *pb.Commit, id *varvepb.Request
 	default:
 		return nil
 	}
-	return refuseOvertaken()
+	return refuseChangedSource()
 }
 
 // seesWrite reports whether a job's source is seen at once to have been written to since a version. Its trial finds any other late file,
@@ -163,10 +163,11 @@ func Stamp(lease *pb.Lease) []byte {
 	return sum[:]
 }
 
-// noteOvertaken follows the writing of an intent that puts back a file, at a path where the staged commit had none, or that copies another.
-func noteOvertaken(l *pb.StagedCommit) { l.Overtaken = l.AskedIndex != 0 }
+// noteSourceChanged follows the writing of an intent that puts back a file, at a path where the staged commit had none, or that copies
+// another.
+func noteSourceChanged(l *pb.StagedCommit) { l.SourceChanged = l.AskedIndex != 0 }
 
-// holding reports whether the staged commit has been overtaken, and keeps what it has claimed as it is while it asks again. Else
+// holding reports whether the staged commit's source has changed, and it keeps what it has claimed as it is while it asks again. Else
 // it might never end in a busy folder. A new leader must first have everything read again, which is too long to wait for.
 // So is a question to stores that are very busy. Whoever writes after longestHoldMs has it ask once more.
 func (s step) holding() bool {

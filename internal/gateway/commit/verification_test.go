@@ -96,7 +96,7 @@ func TestOnlyReceiptsFromAfterTheLastByteNeedNoSecondWord(t *testing.T) {
 	}
 }
 
-func TestASmallCopyThatIsOvertakenInItsBatchHasItsNewSourceReadAndNeedsNoSpill(t *testing.T) {
+func TestASmallCopyWhoseSourceChangesInItsBatchHasTheNewOneReadAndNeedsNoImplicitTransaction(t *testing.T) {
 	t.Parallel()
 	for _, rotten := range []bool{false, true} {
 		r, newer := newCopiesRig(t), random(wholeBlock)
@@ -110,10 +110,10 @@ func TestASmallCopyThatIsOvertakenInItsBatchHasItsNewSourceReadAndNeedsNoSpill(t
 			if r.put(Destination{}, "a", newer); rotten {
 				r.rotCopies(newer)
 			}
-			p.room.member.grounds.heard = time.Now().Add(time.Hour) // Only the log is to notice.
+			p.room.member.verifiedRefs.heard = time.Now().Add(time.Hour) // Only the log is to notice.
 		})
-		if rotten != errs.Is(copying.err, errs.Damaged) || maxTriedAgain-p.triesLeft != 1 || !rotten && p.spill != nil {
-			t.Fatalf("got %v after %d further tries, with the spill %v", copying.err, maxTriedAgain-p.triesLeft, p.spill)
+		if rotten != errs.Is(copying.err, errs.Damaged) || maxTriedAgain-p.triesLeft != 1 || !rotten && p.implicit != nil {
+			t.Fatalf("got %v after %d further tries, with the implicit transaction %v", copying.err, maxTriedAgain-p.triesLeft, p.implicit)
 		}
 		if !rotten {
 			r.wantFile("b", newer)
@@ -121,7 +121,7 @@ func TestASmallCopyThatIsOvertakenInItsBatchHasItsNewSourceReadAndNeedsNoSpill(t
 	}
 }
 
-func TestTheLogTellsAnOvertakenCopyWhatAQueryWouldAboutItsSources(t *testing.T) {
+func TestTheLogTellsACopyWhatAQueryWouldAboutItsChangedSources(t *testing.T) {
 	t.Parallel()
 	r := newCopiesRig(t)
 	r.putTogether("", 3, 100)
@@ -133,16 +133,16 @@ func TestTheLogTellsAnOvertakenCopyWhatAQueryWouldAboutItsSources(t *testing.T) 
 	var want *pb.SourceRanges
 	r.inOneBatch([]*smallPublish{copying, mixed}, func() {
 		r.put(Destination{}, "a", random(wholeBlock))
-		answer, _, err := r.meta.Query(t.Context(), copying.ns, &pb.Query{Op: &pb.Query_ListReferences{ListReferences: copying.grounds.references[0]}})
+		answer, _, err := r.meta.Query(t.Context(), copying.ns, &pb.Query{Op: &pb.Query_ListReferences{ListReferences: copying.verifiedRefs.references[0]}})
 		must(t, err)
 		want = &pb.SourceRanges{Head: answer.References.Head, Packs: answer.References.Packs, Ranges: answer.References.Ranges}
-		copying.room.member.grounds.heard, mixed.room.member.grounds.heard = time.Now().Add(time.Hour), time.Now().Add(time.Hour)
+		copying.room.member.verifiedRefs.heard, mixed.room.member.verifiedRefs.heard = time.Now().Add(time.Hour), time.Now().Add(time.Hour)
 	})
 	must(t, errors.Join(copying.err, mixed.err))
 	if got := copying.room.member.result.Sources; len(want.Packs) != 2 || !proto.Equal(got, want) {
 		t.Errorf("got %v, want %v", got, want)
 	}
-	if got := mixed.room.member.result; !got.Overtaken || got.Sources != nil {
+	if got := mixed.room.member.result; !got.SourceChanged || got.Sources != nil {
 		t.Errorf("got %v, for a commit that has another source too", got)
 	}
 }

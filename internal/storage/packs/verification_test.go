@@ -13,22 +13,22 @@ import (
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 )
 
-func TestAWordIsRenewedOnlyByEnoughStoresOfEveryPack(t *testing.T) {
+func TestAVerificationIsRenewedOnlyByEnoughStoresOfEveryPack(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRigOn(t, transporttest.InMemory(t, 11), 9)
 		wide, narrow := r.write(stripe(), small), r.write(copies(), small)
-		var word Word
+		var verification Verification
 		for i, standing := range r.ConfirmReceipts(t.Context(), namespace, []*blockpb.Pack{wide.Pack, narrow.Pack}) {
-			word.Add(standing, []string{"wide", "narrow"}[i])
+			verification.Add(standing, []string{"wide", "narrow"}[i])
 		}
 		defer r.holdDisks(func(uint32, errorfs.Op) bool { return true })()
 		for left, shard := range narrow.Shards {
-			before := word.Heard()
+			before := verification.Heard()
 			r.mesh.Cut(shard.Node)
 			time.Sleep(time.Second)
-			path, renewed := r.Renew(t.Context(), &word)
-			if readable := left < 2; renewed != readable || renewed != (time.Since(word.Heard()) < newFor) || !renewed && (path != "narrow" || !word.Heard().Equal(before)) {
-				t.Fatalf("with %d stores silent it is renewed: %t, fails for %q, and is %v old", left+1, renewed, path, time.Since(word.Heard()))
+			path, renewed := r.Renew(t.Context(), &verification)
+			if readable := left < 2; renewed != readable || renewed != (time.Since(verification.Heard()) < newFor) || !renewed && (path != "narrow" || !verification.Heard().Equal(before)) {
+				t.Fatalf("with %d stores silent it is renewed: %t, fails for %q, and is %v old", left+1, renewed, path, time.Since(verification.Heard()))
 			}
 		}
 	})
@@ -42,32 +42,32 @@ func TestAStoreThatHasNotReadARangeCannotAnswerTheRollForTheOneThatHas(t *testin
 			if !othersHaveIt {
 				pack.Shards[1].Send, pack.Shards[2].Send = 98, 99 // No store has these names.
 			}
-			var word Word
-			for !r.RangesReadInto(&word, namespace, []*blockpb.Pack{pack}, []uint32{0, 1}, []string{"copied"}) {
+			var verification Verification
+			for !r.RangesReadInto(&verification, namespace, []*blockpb.Pack{pack}, []uint32{0, 1}, []string{"copied"}) {
 				time.Sleep(time.Millisecond)
 			}
-			r.mesh.Cut(word.glances[0].readers.stores[0].Node)
+			r.mesh.Cut(verification.glances[0].readers.stores[0].Node)
 			time.Sleep(time.Second)
 			began := time.Now()
-			if path, renewed := r.Renew(t.Context(), &word); renewed != othersHaveIt || !renewed && path != "copied" || renewed && time.Since(began) > time.Second/2 {
+			if path, renewed := r.Renew(t.Context(), &verification); renewed != othersHaveIt || !renewed && path != "copied" || renewed && time.Since(began) > time.Second/2 {
 				t.Fatalf("the others have it: %t; after %v it is renewed: %t, and fails for %q", othersHaveIt, time.Since(began), renewed, path)
 			}
 		})
 	}
 }
 
-func TestTheWordForANewPackIsRenewedOnlyByAllItsStores(t *testing.T) {
+func TestTheVerificationOfANewPackIsRenewedOnlyByAllItsStores(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRigOn(t, transporttest.InMemory(t, 11), 9)
 		pack := r.write(stripe(), small).Pack
-		var word Word
-		word.AddWhole(r.ConfirmReceipts(t.Context(), namespace, []*blockpb.Pack{pack})[0])
+		var verification Verification
+		verification.AddWhole(r.ConfirmReceipts(t.Context(), namespace, []*blockpb.Pack{pack})[0])
 		for _, silent := range []bool{false, true} {
 			if silent {
 				r.mesh.Cut(pack.Shards[0].Node)
 			}
 			time.Sleep(time.Second)
-			if _, renewed := r.Renew(t.Context(), &word); renewed == silent {
+			if _, renewed := r.Renew(t.Context(), &verification); renewed == silent {
 				t.Errorf("a store is silent: %t; the word is renewed: %t", silent, renewed)
 			}
 		}
@@ -84,7 +84,7 @@ func TestACommitThatHasWaitedStillWaitsForAStoreThatIsOnlySlow(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRigOn(t, transporttest.InMemory(t, 11), 9)
 		pack := r.write(stripe(), small).Pack
-		r.lateStore(pack, 5*stragglerPatience)
+		r.lateStore(pack, 5*stragglerTimeout)
 		if !r.ConfirmAgain(t.Context(), namespace, []*blockpb.Pack{pack}, small)[0].Whole() {
 			t.Error("the pack would be written again")
 		}
@@ -99,7 +99,7 @@ func TestTheLastStoreOfALargeUploadHasTimeToAnswer(t *testing.T) {
 			pack := r.write(stripe(), small).Pack
 			pack.Size = block.MaxBytes
 			upload := slices.Repeat([]*blockpb.Pack{pack}, gibibytes<<30/block.MaxBytes)
-			r.lateStore(pack, 5*stragglerPatience)
+			r.lateStore(pack, 5*stragglerTimeout)
 			if !r.ConfirmPromptReceipts(t.Context(), namespace, upload)[0].Whole() {
 				t.Errorf("an upload of %d GiB would be written again", gibibytes)
 			}

@@ -8,7 +8,7 @@ import (
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
-func TestASpillThatOthersHavePassedIsAnsweredAsASmallCommitWouldBe(t *testing.T) {
+func TestAnImplicitTransactionThatOthersHavePassedIsAnsweredAsASmallCommitWouldBe(t *testing.T) {
 	for name, c := range map[string]struct {
 		change *pb.Change
 		want   string
@@ -29,18 +29,18 @@ func TestASpillThatOthersHavePassedIsAnsweredAsASmallCommitWouldBe(t *testing.T)
 			for i := range answers {
 				b := newRig(t)
 				b.wantVersion(b.commit(put("lock"), put("gone")), 1)
-				spill := b.apply(&pb.Command{Op: &pb.Command_Begin{Begin: &pb.Begin{Kind: pb.Transaction_KIND_SPILL, LifeMs: 60_000}}}).Outcome.Transaction
+				implicit := b.apply(&pb.Command{Op: &pb.Command_Begin{Begin: &pb.Begin{Kind: pb.Transaction_KIND_IMPLICIT, LifeMs: 60_000}}}).Outcome.Transaction
 				b.wantVersion(b.commit(put("lock", "second"), put("d/new"), del("gone")), 2)
 				command := b.request(nil, c.change.CloneVT())
 				if i == 1 {
-					b.wantVersion(b.apply(b.awaitedWrite(spill, c.change.CloneVT())), 0)
-					command = b.committing(spill)
+					b.wantVersion(b.apply(b.awaitedWrite(implicit, c.change.CloneVT())), 0)
+					command = b.committing(implicit)
 				}
 				answers[i] = b.outcome(command).Error
 				files[i] = b.machine.header.Files
 			}
 			if b := answers[0]; b.GetCode() != c.want || b.String() != answers[1].String() || files[0] != files[1] {
-				t.Fatalf("a small commit and a spill get %v, and leave %v files", answers, files)
+				t.Fatalf("a small commit and an implicit transaction get %v, and leave %v files", answers, files)
 			}
 		})
 	}

@@ -14,14 +14,15 @@ import (
 )
 
 // What a rollback or a copy names depends on when it applies. So it tells the log when the stores were asked, and is turned away
-// if it may have come to name other files. A commit is then spilled. A write to a transaction has the stores asked about all that
-// it could name. Only a file that is younger still can overtake that, and the log then has the source's writers wait.
+// if it may have come to name other files. A commit is then staged in an implicit transaction. A write to a transaction has the stores
+// asked about all that it could name. Only a file that is younger still can escape that, and the log then has the source's writers
+// wait.
 
 const (
-	// A write is refused once it has asked again so many times, or after lateReadingPatience if it has much to read.
-	maxAskedAgain       = 8
-	lateReadingPatience = 15 * time.Second
-	// A spill takes five entries and a turn among the large commits, where another try takes one entry.
+	// A write is refused once it has asked again so many times, or after lateReadingTimeout if it has much to read.
+	maxAskedAgain      = 8
+	lateReadingTimeout = 15 * time.Second
+	// An implicit transaction takes five entries and a turn among the large commits, where another try takes one entry.
 	maxTriedAgain = 3
 )
 
@@ -35,14 +36,14 @@ type moment struct {
 
 func isRestore(c *pb.Change) bool { return c.Change.GetRestore() != nil }
 
-// verifyAgain readies the next attempt at a small commit that has been overtaken. If that is too, the log makes the writers of its
+// verifyAgain readies the next attempt at a small commit whose source has changed. If it changes again, the log makes the writers of its
 // sources wait for the one after. Else each try would be as likely to fail as the last, and most likely in a cluster that is slow.
 func (p *Publish) verifyAgain(piece *pb.Commit, r *request, sources *pb.SourceRanges) (err error) {
 	unread := false
 	if p.triesLeft--; p.pl.packs.RangesRead(p.ns.Id, sources.GetPacks(), sources.GetRanges()) {
 		p.asked.copiesHead = &sources.Head
 	} else {
-		p.grounds = grounds{}
+		p.verifiedRefs = verifiedRefs{}
 		unread, err = p.confirmSources(r, piece.Changes)
 	}
 	if unread {
@@ -89,12 +90,12 @@ func (p *Publish) readLease() (*pb.Lease, error) {
 	return result.GetLease(), p.pl.namespaces.CheckSuccessor(p.ctx, p.ns, err)
 }
 
-// sendOvertaken makes the further attempts at a write to a transaction.
-func (p *Publish) sendOvertaken(piece *pb.Commit, r *request) (*pb.Result, error) {
+// sendAfterSourceChanged makes the further attempts at a write to a transaction.
+func (p *Publish) sendAfterSourceChanged(piece *pb.Commit, r *request) (*pb.Result, error) {
 	if err := p.askAboutRestored(piece, r); err != nil {
 		return nil, err
 	}
-	deadline := time.Now().Add(lateReadingPatience)
+	deadline := time.Now().Add(lateReadingTimeout)
 	for again := 1; ; again++ {
 		if again > maxAskedAgain {
 			p.unconfirmed = errOutrun()
@@ -113,7 +114,7 @@ func (p *Publish) sendOvertaken(piece *pb.Commit, r *request) (*pb.Result, error
 			p.pl.askedAgain()
 		}
 		piece.AskedHead, piece.AskedStamp, piece.Unconfirmed, piece.Freezes = nil, nil, p.unconfirmed, true
-		if result, err := p.send(piece, r); !result.GetOvertaken() || piece.Unconfirmed != nil {
+		if result, err := p.send(piece, r); !result.GetSourceChanged() || piece.Unconfirmed != nil {
 			return result, err
 		}
 	}

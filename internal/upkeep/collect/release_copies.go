@@ -14,20 +14,21 @@ import (
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
-const relievingBytes = 32 << 20
+const releasingBytes = 32 << 20
 
-func planRelieving(p namespace.Progress, _ *state) *pb.Survey {
-	if !p.Relieving {
+func planReleasingCopies(p namespace.Progress, _ *state) *pb.Survey {
+	if !p.ReleasingCopies {
 		return nil
 	}
-	return &pb.Survey{MostBytes: relievingBytes}
+	return &pb.Survey{MostBytes: releasingBytes}
 }
 
-// relieve goes through a page of fallbacks. The replica that lists them has applied their entries, so what the stores now say is of a later time.
-// A fallback ends once all its blocks can be read where they have gone. The others move again, from the fallback.
-func (r *rewriter) relieve(ctx context.Context, ns *clusterpb.Namespace, t *turn) (outcome, error) {
-	t.plan.Fallbacks, t.plan.Brief = append([]byte{}, t.state.relieveFrom...), !t.state.relieveByBlock
-	// Rows that lack a block would end its fallback unasked. So a page that the voters have not let pass only serves to move blocks.
+// releaseCopies goes through a page of previous copies. The replica that lists them has applied their entries, so what the stores now
+// say is of a later time. A previous copy ends once all its blocks can be read where they have gone. The others move again, from the
+// previous copy.
+func (r *rewriter) releaseCopies(ctx context.Context, ns *clusterpb.Namespace, t *turn) (outcome, error) {
+	t.plan.PreviousCopies, t.plan.Brief = append([]byte{}, t.state.releaseFrom...), !t.state.releaseByBlock
+	// Rows that lack a block would end its previous copy unasked. So a page that the voters have not let pass only serves to move blocks.
 	answer, _, doubt := r.Meta.Query(ctx, ns, &pb.Query{Op: &pb.Query_Survey{Survey: t.plan}})
 	var err error
 	if doubt != nil {
@@ -35,13 +36,13 @@ func (r *rewriter) relieve(ctx context.Context, ns *clusterpb.Namespace, t *turn
 			return outcome{}, err
 		}
 	}
-	page := answer.Fallbacks
-	t.state.relieveFrom = page.Next
+	page := answer.PreviousCopies
+	t.state.releaseFrom = page.Next
 	// However slow the stores are, the round keeps time to act on what they have confirmed.
-	asking, cancel := context.WithTimeout(ctx, roundPatience/2)
+	asking, cancel := context.WithTimeout(ctx, roundTimeout/2)
 	defer cancel()
-	standings := r.readBacks.ask(asking, ns.Id, page.Successors, t.state.relieveByBlock)
-	relieve, stranded := &pb.Relieve{}, make([][]*blockpb.Place, len(standings))
+	standings := r.readBacks.ask(asking, ns.Id, page.Successors, t.state.releaseByBlock)
+	releaseCopies, stranded := &pb.ReleaseCopies{}, make([][]*blockpb.Place, len(standings))
 	for _, found := range page.Found {
 		needed := false
 		for i, successor := range found.Successors {
@@ -53,7 +54,7 @@ func (r *rewriter) relieve(ctx context.Context, ns *clusterpb.Namespace, t *turn
 			}
 		}
 		if !needed {
-			relieve.Keys = append(relieve.Keys, found.Key)
+			releaseCopies.Keys = append(releaseCopies.Keys, found.Key)
 		}
 	}
 	var lacking []block.ShardName
@@ -63,24 +64,24 @@ func (r *rewriter) relieve(ctx context.Context, ns *clusterpb.Namespace, t *turn
 	if len(lacking) > 0 {
 		_, err = r.packs.Report(ctx, ns.Id, lacking)
 	}
-	if len(relieve.Keys) > 0 && err == nil && doubt == nil {
+	if len(releaseCopies.Keys) > 0 && err == nil && doubt == nil {
 		// Doubt does no harm: a later survey shows which are left.
-		_, err = r.Meta.Propose(ctx, ns, &pb.Command{Op: &pb.Command_Relieve{Relieve: relieve}}, new(route.Doubt))
+		_, err = r.Meta.Propose(ctx, ns, &pb.Command{Op: &pb.Command_ReleaseCopies{ReleaseCopies: releaseCopies}}, new(route.Doubt))
 	}
 	for i, places := range stranded {
 		if len(places) > 0 {
-			err = errors.Join(err, r.fallBack(ctx, ns, page, page.Successors[i], places))
+			err = errors.Join(err, r.moveFromPreviousCopy(ctx, ns, page, page.Successors[i], places))
 		}
 	}
-	if t.state.relieveByBlock = len(relieve.Keys) < len(page.Found); t.state.relieveByBlock && t.plan.Brief {
-		t.state.relieveFrom = t.plan.Fallbacks
+	if t.state.releaseByBlock = len(releaseCopies.Keys) < len(page.Found); t.state.releaseByBlock && t.plan.Brief {
+		t.state.releaseFrom = t.plan.PreviousCopies
 		return outcome{more: true}, errors.Join(err, doubt)
 	}
 	return outcome{more: len(page.Next) > 0}, errors.Join(err, doubt)
 }
 
-// fallBack takes blocks out of a pack that cannot be read, by copying them from where they lay before.
-func (r *rewriter) fallBack(ctx context.Context, ns *clusterpb.Namespace, page *pb.Fallbacks, unreadable *blockpb.Pack, places []*blockpb.Place) error {
+// moveFromPreviousCopy takes blocks out of a pack that cannot be read, by copying them from where they lay before.
+func (r *rewriter) moveFromPreviousCopy(ctx context.Context, ns *clusterpb.Namespace, page *pb.PreviousCopies, unreadable *blockpb.Pack, places []*blockpb.Place) error {
 	loads := gather(places, page.Settings, func(int) *block.Scheme { return unreadable.Scheme })
 	for _, l := range loads {
 		l.from = unreadable.Id

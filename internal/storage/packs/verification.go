@@ -20,10 +20,10 @@ const (
 	callEvery = newFor / 2
 )
 
-// Word is what the stores have said for one commit, and when. A question may take long, or be one of many, and the stores that
+// Verification is what the stores have said for one commit, and when. A check may take long, or be one of many, and the stores that
 // answered first may die before the last do. So it keeps the time of the oldest answer, which only new answers move (rule 3).
 // The zero value is ready, and it is for one goroutine.
-type Word struct {
+type Verification struct {
 	heard time.Time
 	// quorums has one for each set of stores, however many packs lie there.
 	quorums map[string]quorum
@@ -46,7 +46,7 @@ type quorum struct {
 }
 
 // Heard returns the time of the oldest answer that it rests on. That is zero if there is none.
-func (w *Word) Heard() time.Time { return w.heard }
+func (w *Verification) Heard() time.Time { return w.heard }
 
 // Older returns the earlier of two answers' times, of which either may be zero for none.
 func Older(a, b time.Time) time.Time {
@@ -56,13 +56,13 @@ func Older(a, b time.Time) time.Time {
 	return a
 }
 
-// Add takes a pack that is Readable, and the path of a file that needs it. A nil Word keeps nothing.
-func (w *Word) Add(s Standing, path string) { w.add(s, int(s.pack.Scheme.Data), path) }
+// Add takes a pack that is Readable, and the path of a file that needs it. A nil Verification keeps nothing.
+func (w *Verification) Add(s Standing, path string) { w.add(s, int(s.pack.Scheme.Data), path) }
 
-// AddWhole takes a new pack that is Whole. Its word is as old as that of any one of its stores.
-func (w *Word) AddWhole(s Standing) { w.add(s, len(s.pack.Shards), "") }
+// AddWhole takes a new pack that is Whole. Its verification is as old as that of any one of its stores.
+func (w *Verification) AddWhole(s Standing) { w.add(s, len(s.pack.Shards), "") }
 
-func (w *Word) add(s Standing, needed int, path string) {
+func (w *Verification) add(s Standing, needed int, path string) {
 	if w == nil {
 		return
 	}
@@ -85,7 +85,7 @@ func (w *Word) add(s Standing, needed int, path string) {
 }
 
 // Join takes all that another has.
-func (w *Word) Join(other *Word) {
+func (w *Verification) Join(other *Verification) {
 	if w.heard = Older(w.heard, other.heard); w.quorums == nil {
 		w.quorums = map[string]quorum{}
 	}
@@ -94,7 +94,7 @@ func (w *Word) Join(other *Word) {
 }
 
 // all yields every set of stores that it rests on.
-func (w *Word) all(yield func(quorum) bool) {
+func (w *Verification) all(yield func(quorum) bool) {
 	for _, q := range w.quorums {
 		if !yield(q) {
 			return
@@ -107,13 +107,13 @@ func (w *Word) all(yield func(quorum) bool) {
 	}
 }
 
-// Renew calls the roll of the stores if their word has grown old, until enough of each pack's have answered within the same moment.
+// Renew calls the roll of the stores if their verification has grown old, until enough of each pack's have answered within the same moment.
 // A store needs no disk for that. If some pack's do not, it returns the path that came with it.
-func (p *Packs) Renew(ctx context.Context, w *Word) (silentPath string, renewed bool) {
+func (p *Packs) Renew(ctx context.Context, w *Verification) (silentPath string, renewed bool) {
 	if w.heard.IsZero() || time.Since(w.heard) < newFor {
 		return "", true
 	}
-	ctx, cancel := context.WithTimeout(ctx, receiptPatience)
+	ctx, cancel := context.WithTimeout(ctx, receiptTimeout)
 	defer cancel()
 	roll := map[transport.Peer]time.Time{}
 	w.enroll(roll)
@@ -146,7 +146,7 @@ func (p *Packs) Renew(ctx context.Context, w *Word) (silentPath string, renewed 
 	}
 }
 
-func (w *Word) enroll(roll map[transport.Peer]time.Time) {
+func (w *Verification) enroll(roll map[transport.Peer]time.Time) {
 	for q := range w.all {
 		for _, store := range q.stores {
 			if _, known := roll[store]; !known {
@@ -163,12 +163,12 @@ func (p *Packs) askAllAbout(ctx context.Context, glances []glance) <-chan []Stan
 		namespaces[i], packs[i], spans[i] = g.namespace, g.pack, g.span
 	}
 	in, standings := p.newInquiry(func(pack int) uint64 { return namespaces[pack] }, packs, spans), make(chan []Standing, 1)
-	go func() { standings <- in.run(ctx, receiptPatience, (*Standing).Readable) }()
+	go func() { standings <- in.run(ctx, receiptTimeout, (*Standing).Readable) }()
 	return standings
 }
 
 // replaceGlances takes a standing for each.
-func (w *Word) replaceGlances(standings []Standing) {
+func (w *Verification) replaceGlances(standings []Standing) {
 	var left []glance
 	for i, g := range w.glances {
 		if standings[i].Readable() {
@@ -191,7 +191,7 @@ func (p *Packs) callAbsent(roll map[transport.Peer]time.Time, answers chan<- pre
 		if time.Since(heard) < callEvery/2 {
 			continue
 		}
-		p.stores.StartUnsound(store, nil, nil, receiptPatience, func(_ []byte, err error) {
+		p.stores.StartUnsound(store, nil, nil, receiptTimeout, func(_ []byte, err error) {
 			if err != nil {
 				return
 			}
@@ -204,7 +204,7 @@ func (p *Packs) callAbsent(roll map[transport.Peer]time.Time, answers chan<- pre
 }
 
 // oldestIn returns the last time at which the roll has enough stores for every pack, and the path of the one that decides that.
-func (w *Word) oldestIn(roll map[transport.Peer]time.Time) (oldest time.Time, path string) {
+func (w *Verification) oldestIn(roll map[transport.Peer]time.Time) (oldest time.Time, path string) {
 	oldest = time.Now()
 	var times []time.Time
 	for q := range w.all {

@@ -12,27 +12,27 @@ import (
 )
 
 // A commit that waits in the log may outlast its gateway and its client, and what the stores said before it began to wait
-// grows old. So the log puts up to two questions, which its leader takes to the stores and answers with a Vouch (rule 3).
+// grows old. So the log makes up to two verify requests, which its leader takes to the stores and answers with a Verification (rule 3).
 //
 // The first is for a commit that is unread: are its packs there, and the bytes that it brings sound? That may take hours, so it comes before the commit's turn,
 // and holds up nobody. The second follows the turn and the check: are they still there?
 
-const shortQuestionMs = 1000
+const shortVerifyMs = 1000
 
-// Question is what a waiting commit needs to hear from the stores.
-type Question struct {
+// VerifyRequest is what a waiting commit needs to hear from the stores.
+type VerifyRequest struct {
 	Lease, AskedIndex uint64
 	Transaction       string
 	// Unread is set for the first question. Ours then says that the commit may also put back files of its base.
 	Unread, Ours bool
 	// Restores, in the second, says that it may have come to put back or copy more files since the first, as others overwrote them.
 	Restores bool
-	// LateSince, unless 0, says that it has been overtaken, and asks only about the intents written since that entry.
+	// LateSince, unless 0, says that its source has changed, and asks only about the intents written since that entry.
 	LateSince uint64
 }
 
-// Questions returns those that are open.
-func Questions(rows *tables.Reader) (open []Question) {
+// VerifyRequests returns those that are open.
+func VerifyRequests(rows *tables.Reader) (open []VerifyRequest) {
 	h := &pb.Header{}
 	rows.Get(schema.TableKey(schema.Header), h)
 	var ahead []*pb.Transaction
@@ -45,15 +45,17 @@ func Questions(rows *tables.Reader) (open []Question) {
 		ahead = append(ahead, lease.Transaction)
 		switch t, l := lease.Transaction, h.StagedCommit; {
 		case t.GetUnreadIndex() != 0 && len(t.Jobs) == 0:
-			open = append(open, Question{Lease: id, AskedIndex: t.UnreadIndex, Transaction: t.Ref, Unread: true, Ours: t.OnConflict == "ours"})
-		case l.GetLease() == id && awaitsVouch(l):
-			open = append(open, Question{Lease: id, AskedIndex: l.AskedIndex, Transaction: t.GetRef(), Restores: t.GetRestores() || t.GetWatchesCopies(), LateSince: l.LateSince})
+			open = append(open, VerifyRequest{Lease: id, AskedIndex: t.UnreadIndex, Transaction: t.Ref, Unread: true, Ours: t.OnConflict == "ours"})
+		case l.GetLease() == id && awaitsVerification(l):
+			open = append(open, VerifyRequest{Lease: id, AskedIndex: l.AskedIndex, Transaction: t.GetRef(), Restores: t.GetRestores() || t.GetWatchesCopies(), LateSince: l.LateSince})
 		}
 	}
 	return open
 }
 
-func awaitsVouch(l *pb.StagedCommit) bool { return l.GetAskedIndex() != 0 && l.VouchedIndex == 0 }
+func awaitsVerification(l *pb.StagedCommit) bool {
+	return l.GetAskedIndex() != 0 && l.VerifiedIndex == 0
+}
 
 func (m *Machine) unread(lease uint64) bool {
 	return m.leases.Open[lease].GetTransaction().GetUnreadIndex() != 0
@@ -66,13 +68,13 @@ func (m *Machine) readyForCheck(lease uint64) bool {
 // commitCanAdvance reports whether some waiting commit needs more than the stores' word.
 func (m *Machine) commitCanAdvance() bool {
 	if l := m.header.StagedCommit; l != nil {
-		return !awaitsVouch(l)
+		return !awaitsVerification(l)
 	}
 	return slices.ContainsFunc(m.header.Committing, func(lease uint64) bool { return !m.unread(lease) && m.goesOn(lease) })
 }
 
 // prejudgeUnread spares the reading for a commit that is decided without it, as a repeat is once its first attempt has a version.
-// It spares a spill its jobs too, since they add nothing to its fingerprint.
+// It spares an implicit transaction its jobs too, since they add nothing to its fingerprint.
 func (s step) prejudgeUnread() {
 	for _, id := range slices.Clone(s.Header.Committing) {
 		lease := s.leases.Open[id]
@@ -82,45 +84,45 @@ func (s step) prejudgeUnread() {
 	}
 }
 
-// vouchedFor reports whether a commit that has been checked may be published, and else puts the second question. An answer
+// verified reports whether a commit that has been checked may be published, and else makes the second verify request. An answer
 // need not be followed at once by the last entry, so it holds only as long as the leader that brought it.
-func (s step) vouchedFor(l *pb.StagedCommit, t *pb.Transaction) bool {
-	answered := l.VouchedIndex != 0 && cmp.Or(l.WholeIndex, l.VouchedIndex) > s.Header.OtherClockIndex
-	if !t.AskAgain || answered && !l.Overtaken {
+func (s step) verified(l *pb.StagedCommit, t *pb.Transaction) bool {
+	answered := l.VerifiedIndex != 0 && cmp.Or(l.WholeIndex, l.VerifiedIndex) > s.Header.OtherClockIndex
+	if !t.AskAgain || answered && !l.SourceChanged {
 		return true
 	}
-	if !awaitsVouch(l) {
-		gains := t.WatchesCopies && s.narrowQuestion(l, answered)
+	if !awaitsVerification(l) {
+		gains := t.WatchesCopies && s.narrowVerifyRequest(l, answered)
 		if answered && !gains {
 			l.HoldingIndex = s.Index
 			if s.Header.Level >= level.Two {
 				l.AskedMs = s.Header.LoggedMs
 			}
 		}
-		l.AskedIndex, l.VouchedIndex, l.Overtaken = s.Index, 0, false
+		l.AskedIndex, l.VerifiedIndex, l.SourceChanged = s.Index, 0, false
 	}
 	return false
 }
 
-// narrowQuestion leaves out of the next question what has been answered. It reports whether the questions are long and getting shorter,
-// so that it is too early to hold up writers for one.
-func (s step) narrowQuestion(l *pb.StagedCommit, answered bool) (gains bool) {
+// narrowVerifyRequest leaves out of the next request what has been answered. It reports whether the verifications are long and getting
+// shorter, so that it is too early to hold up writers for one.
+func (s step) narrowVerifyRequest(l *pb.StagedCommit, answered bool) (gains bool) {
 	tookMs := s.Header.LoggedMs - l.AskedMs
 	l.AskedMs = s.Header.LoggedMs
 	if !answered {
 		l.WholeIndex, l.LateSince, l.TookMs = 0, 0, 0
 		return false
 	}
-	gains = tookMs > shortQuestionMs && (l.LateSince == 0 || tookMs < l.TookMs/2)
-	l.WholeIndex, l.LateSince, l.TookMs = cmp.Or(l.WholeIndex, l.VouchedIndex), l.AskedIndex, tookMs
+	gains = tookMs > shortVerifyMs && (l.LateSince == 0 || tookMs < l.TookMs/2)
+	l.WholeIndex, l.LateSince, l.TookMs = cmp.Or(l.WholeIndex, l.VerifiedIndex), l.AskedIndex, tookMs
 	return gains
 }
 
-func (s step) vouch(v *pb.Vouch) *pb.Result {
+func (s step) takeVerification(v *pb.Verification) *pb.Result {
 	lease, l := s.leases.Open[v.GetLease()], s.Header.StagedCommit
 	t := lease.GetTransaction()
 	first := s.unread(v.GetLease()) && t.UnreadIndex == v.AskedIndex
-	second := t.GetCommit() != nil && awaitsVouch(l) && l.Lease == v.Lease && l.AskedIndex == v.AskedIndex
+	second := t.GetCommit() != nil && awaitsVerification(l) && l.Lease == v.Lease && l.AskedIndex == v.AskedIndex
 	switch {
 	case !first && !second:
 		return &pb.Result{}
@@ -130,7 +132,7 @@ func (s step) vouch(v *pb.Vouch) *pb.Result {
 		t.UnreadIndex = 0
 		s.leases.Renew(lease, s.Header.LoggedMs)
 	default:
-		l.VouchedIndex = s.Index
+		l.VerifiedIndex = s.Index
 	}
 	s.advanceStagedCommit()
 	return &pb.Result{}

@@ -7,9 +7,9 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/recycle"
 )
 
-// question looks at shards for one caller. It goes by their files' names, so as to miss one that has just gone, but only once for
+// verifier looks at shards for one caller. It goes by their files' names, so as to miss one that has just gone, but only once for
 // shards that lie together.
-type question struct {
+type verifier struct {
 	finder
 	files openSegments
 	// wantedBytes of the next shard are to be checked, if its glance can take them in. checkedBytes then were.
@@ -21,11 +21,11 @@ type question struct {
 	heldAt position
 }
 
-func (s *Store) question() *question {
-	return &question{finder: s.index.finder(), files: openSegments{disk: s.disk}}
+func (s *Store) verifier() *verifier {
+	return &verifier{finder: s.index.finder(), files: openSegments{disk: s.disk}}
 }
 
-func (q *question) close() {
+func (q *verifier) close() {
 	q.finder.close()
 	q.files.close()
 	recycle.Put(q.held)
@@ -33,7 +33,7 @@ func (q *question) close() {
 
 // front returns a record's first bytes, which last until the next call. The shards of a batch are read back in the order in
 // which they were written, so one read serves many.
-func (q *question) front(sh *shard, p place, bytes int) ([]byte, error) {
+func (q *verifier) front(sh *shard, p place, bytes int) ([]byte, error) {
 	if skip := int(p.at.offset) - int(q.heldAt.offset); p.at.segment != 0 && p.at.segment == q.heldAt.segment && skip > 0 && skip+bytes <= len(q.held) {
 		return q.held[skip:][:bytes], nil
 	}
@@ -48,7 +48,7 @@ func (q *question) front(sh *shard, p place, bytes int) ([]byte, error) {
 	return q.held, err
 }
 
-func (q *question) hold(sh *shard, bytes int) error {
+func (q *verifier) hold(sh *shard, bytes int) error {
 	if cap(q.held) < bytes {
 		recycle.Put(q.held)
 		q.held = recycle.Get(bytes)
@@ -58,7 +58,7 @@ func (q *question) hold(sh *shard, bytes int) error {
 }
 
 // adjoiningBytes counts the later shards that follow each other from a position, and are so short that a glance reads them whole.
-func (q *question) adjoiningBytes(from position) (bytes int) {
+func (q *verifier) adjoiningBytes(from position) (bytes int) {
 	for encoded := range slices.Chunk(q.later, block.ShardNameBytes) {
 		name, _ := block.ParseShardName(encoded)
 		p, _, _ := q.index.recent.find(name)

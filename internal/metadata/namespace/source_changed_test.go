@@ -10,44 +10,44 @@ import (
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
-// overtakenRollback returns one that has heard its last answer, after another commit overwrote a file that it had left alone.
-func overtakenRollback(t *testing.T) (s spilled, again *pb.Vouch) {
+// rollbackWithChangedSource returns one that has heard its last answer, after another commit overwrote a file that it had left alone.
+func rollbackWithChangedSource(t *testing.T) (s implicitCommit, again *pb.Verification) {
 	b := newRig(t)
 	b.commit(put("d/a", "first"), put("d/y", "first"), put("d/z", "first"))
 	b.commit(put("d/a", "second"))
-	s = b.spillUnread(&pb.Change{Change: &varvepb.Change{Path: "d/", Recursive: true, Op: &varvepb.Change_Restore{Restore: &varvepb.Restore{FromRef: "v1"}}}})
-	s.vouch(s.question(true))
+	s = b.implicitUnread(&pb.Change{Change: &varvepb.Change{Path: "d/", Recursive: true, Op: &varvepb.Change_Restore{Restore: &varvepb.Restore{FromRef: "v1"}}}})
+	s.takeVerification(s.question(true))
 	last := s.question(false)
 	b.wantVersion(b.commit(put("d/z", "later")), 3)
-	if s.vouch(last); b.machine.header.Head != 3 {
+	if s.takeVerification(last); b.machine.header.Head != 3 {
 		t.Fatal("the rollback has put back a file that the stores were not asked about")
 	}
 	return s, s.question(false)
 }
 
-func TestAnOvertakenRollbackAsksAgainAndHoldsUpOnlyItsFolder(t *testing.T) {
-	s, again := overtakenRollback(t)
+func TestARollbackWhoseSourceChangesAsksAgainAndHoldsUpOnlyItsFolder(t *testing.T) {
+	s, again := rollbackWithChangedSource(t)
 	if e := s.rig.commit(put("d/y", "later")).Error; e.GetCode() != errs.Overloaded || !e.InProgress {
 		t.Fatalf("got %v for a write that would overtake it again", e)
 	}
 	s.wantVersion(s.rig.commit(put("elsewhere", "later")), 4)
-	s.vouch(again)
+	s.takeVerification(again)
 	s.wantVersion(s.apply(s.commit), 5)
 	s.wantVersion(s.rig.commit(put("d/y", "later")), 6)
 }
 
-func TestAnOvertakenRollbackHoldsUpNobodyWhileANewLeaderHasItReadAgain(t *testing.T) {
-	s, again := overtakenRollback(t)
+func TestARollbackWhoseSourceChangesHoldsUpNobodyWhileANewLeaderHasItReadAgain(t *testing.T) {
+	s, again := rollbackWithChangedSource(t)
 	s.applyElected(advancing())
 	s.wantVersion(s.rig.commit(put("d/y", "later")), 4)
-	if s.vouch(again); s.machine.header.Head != 4 {
+	if s.takeVerification(again); s.machine.header.Head != 4 {
 		t.Fatal("the rollback has put back a file that the stores were not asked about")
 	}
-	s.vouch(s.question(false))
+	s.takeVerification(s.question(false))
 	s.wantVersion(s.apply(s.commit), 5)
 }
 
-func TestARollbackEndsThoughEachQuestionOutlastsItsHoldAndItsFolderIsWritten(t *testing.T) {
+func TestARollbackEndsThoughEachVerificationOutlastsItsHoldAndItsFolderIsWritten(t *testing.T) {
 	const rounds = 5
 	b := newRig(t)
 	for i := range rounds + 1 {
@@ -55,18 +55,18 @@ func TestARollbackEndsThoughEachQuestionOutlastsItsHoldAndItsFolderIsWritten(t *
 	}
 	b.commit(put(fmt.Sprint("d/", rounds), "second"))
 	restore := &varvepb.Change_Restore{Restore: &varvepb.Restore{FromRef: fmt.Sprint("v", rounds+1)}}
-	s := b.spillUnread(&pb.Change{Change: &varvepb.Change{Path: "d/", Recursive: true, Op: restore}})
-	s.vouch(s.question(true))
+	s := b.implicitUnread(&pb.Change{Change: &varvepb.Change{Path: "d/", Recursive: true, Op: restore}})
+	s.takeVerification(s.question(true))
 	for i := 0; i < rounds && len(b.machine.header.Committing) > 0; i++ {
 		question := s.question(false)
 		b.nowMs += longestHoldMs
 		b.commit(put(fmt.Sprint("d/", i), "later")) // If this is held up, the rollback ends.
-		s.vouch(question)
+		s.takeVerification(question)
 		for s.advance(); b.machine.Progress().Urgent; {
 			s.advance()
 		}
 	}
-	knownbug.Expect(t, "long-questions", awaitsVouch(b.machine.header.StagedCommit), "the rollback asks again for as long as its folder is written")
+	knownbug.Expect(t, "long-questions", awaitsVerification(b.machine.header.StagedCommit), "the rollback asks again for as long as its folder is written")
 }
 
 // When it is published, ~1 is version 2, which has no such file.
@@ -76,7 +76,7 @@ func TestALargeCommitCountsBackFromItsOwnVersion(t *testing.T) {
 	b.commit(cp("a", "moved", true))
 	change := cp("a", "copy", false)
 	change.Change.GetCopy().FromRef = "~1"
-	s := b.spillUnread(change)
+	s := b.implicitUnread(change)
 	b.wantVersion(b.commit(put("other", "later")), 3)
 	s.leadToRest(nil)
 	if e := s.apply(s.commit).Error; e.GetCode() != errs.Unavailable || !e.Settled || b.machine.header.Head != 3 {

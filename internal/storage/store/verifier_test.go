@@ -9,7 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-func TestOneReadServesAQuestionAboutNeighboursAndBlamesOnlyTheCorrupt(t *testing.T) {
+func TestOneReadVerifiesNeighboursAndBlamesOnlyTheCorrupt(t *testing.T) {
 	t.Parallel()
 	fs := newFaultFS()
 	r := newRig(t, fs)
@@ -33,7 +33,7 @@ func TestOneReadServesAQuestionAboutNeighboursAndBlamesOnlyTheCorrupt(t *testing
 	}
 }
 
-func TestAQuestionMissesASegmentThatHasGoneThoughReadersHaveItOpen(t *testing.T) {
+func TestAVerifierMissesASegmentThatHasGoneThoughReadersHaveItOpen(t *testing.T) {
 	t.Parallel()
 	for _, replaced := range []bool{false, true} {
 		r := openRig(t, Config{FS: vfs.Default, Dir: t.TempDir()})

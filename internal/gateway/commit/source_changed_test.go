@@ -33,7 +33,7 @@ func TestALargeRollbackReadsTheFilesThatItComesToPutBackWhileItWaits(t *testing.
 			must(t, err)
 			defer p.Close()
 			must(t, p.Add(restoreOf("d/", "v3"), nil))
-			must(t, p.spillPiece())
+			must(t, p.stageImplicitly())
 			r.put(Destination{}, "d/z", later)
 			must(t, p.Add(putOf("note"), upload.Whole{Reader: bytes.NewReader(nil)}))
 			_, err = p.Commit(nil)
@@ -50,8 +50,8 @@ func TestALargeRollbackReadsTheFilesThatItComesToPutBackWhileItWaits(t *testing.
 	}
 }
 
-// overtake makes a change, and has something happen after the stores have vouched for all that it then named.
-func (r *rig) overtake(to string, change *varvepb.Change, meanwhile func()) error {
+// changeSource makes a change, and has something happen after the stores have verified all that it then named.
+func (r *rig) changeSource(to string, change *varvepb.Change, meanwhile func()) error {
 	p, err := r.Begin(r.t.Context(), Destination{Namespace: tiles, Transaction: to}, 0)
 	must(r.t, err)
 	defer p.Close()
@@ -86,14 +86,14 @@ func rottenAndSound(t *testing.T, rollBack func(*rig) error) {
 	}
 }
 
-func TestARollbackThatIsOvertakenOnItsWayToTheLogPutsBackNoRottenFile(t *testing.T) {
+func TestARollbackWhoseSourceChangesOnItsWayToTheLogPutsBackNoRottenFile(t *testing.T) {
 	t.Parallel()
 	rottenAndSound(t, func(r *rig) error {
-		return r.overtake("", restoreOf("d/", "v1"), func() { r.put(Destination{}, "d/z", random(100)) })
+		return r.changeSource("", restoreOf("d/", "v1"), func() { r.put(Destination{}, "d/z", random(100)) })
 	})
 }
 
-func TestARollbackOnABranchThatIsOvertakenPutsBackNoRottenFile(t *testing.T) {
+func TestARollbackOnABranchWhoseSourceChangesPutsBackNoRottenFile(t *testing.T) {
 	t.Parallel()
 	for name, write := range map[string]func(*rig){
 		"put": func(r *rig) { r.put(Destination{Transaction: "branch"}, "d/z", random(100)) },
@@ -104,7 +104,7 @@ func TestARollbackOnABranchThatIsOvertakenPutsBackNoRottenFile(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			rottenAndSound(t, func(r *rig) error {
-				err := r.overtake(r.beginRef("branch"), restoreOf("d/", "v1"), func() { write(r) })
+				err := r.changeSource(r.beginRef("branch"), restoreOf("d/", "v1"), func() { write(r) })
 				if err == nil {
 					must(r.t, r.merge("branch", ""))
 				}
@@ -114,8 +114,8 @@ func TestARollbackOnABranchThatIsOvertakenPutsBackNoRottenFile(t *testing.T) {
 	}
 }
 
-// The test is the gateway, whose proposal another commit overtakes.
-func TestAMergeWithOursThatIsOvertakenPutsBackNoRottenFile(t *testing.T) {
+// The test is the gateway, and another commit changes its proposal's source.
+func TestAMergeWithOursWhoseSourceChangesPutsBackNoRottenFile(t *testing.T) {
 	t.Parallel()
 	rottenAndSound(t, func(r *rig) error {
 		commit := &pb.CommitTransaction{Transaction: r.beginRef("branch"), OnConflict: "ours"}
@@ -132,7 +132,7 @@ func TestAMergeWithOursThatIsOvertakenPutsBackNoRottenFile(t *testing.T) {
 	})
 }
 
-func TestACopyFromAVersionThatCameAfterItsQuestionIsNotPublishedUnread(t *testing.T) {
+func TestACopyFromAVersionThatCameAfterItsVerificationIsNotPublishedUnread(t *testing.T) {
 	t.Parallel()
 	r, old := newCopiesRig(t), random(wholeBlock)
 	r.put(Destination{}, "z", old)
@@ -142,7 +142,7 @@ func TestACopyFromAVersionThatCameAfterItsQuestionIsNotPublishedUnread(t *testin
 	if err := r.change("", change.CloneVT()); !errs.Is(err, errs.NotFound) {
 		t.Fatalf("got %v for a version that is not there", err)
 	}
-	if err := r.overtake("", change, func() { r.put(Destination{}, "other", random(100)) }); !errs.Is(err, errs.Unavailable) {
+	if err := r.changeSource("", change, func() { r.put(Destination{}, "other", random(100)) }); !errs.Is(err, errs.Unavailable) {
 		t.Fatalf("got %v for a copy of a rotten file", err)
 	}
 }

@@ -35,7 +35,7 @@ func TestUpkeepsQueriesAreAnsweredAtLastThoughTheyTakeMinutes(t *testing.T) {
 			return err
 		},
 		"by a caller that has a limit of its own": func(g *trio, c *route.Client) error {
-			ctx, cancel := context.WithTimeout(g.t.Context(), c.Patience(g.ns, aCensus(), 2*time.Second))
+			ctx, cancel := context.WithTimeout(g.t.Context(), c.Timeout(g.ns, aCensus(), 2*time.Second))
 			defer cancel()
 			_, err := c.QueryReplica(ctx, g.ns, g.ns.Replicas[0], aCensus())
 			return err
@@ -59,7 +59,7 @@ func TestAClientsQueryNeverWaitsForLongAndItsLongerWaitPasses(t *testing.T) {
 		if _, longest, err := triesUntilAnswered(func() error { return g.list(false) }); err == nil || longest > route.LongestRead+2*time.Second {
 			g.t.Errorf("a try took %v, and the last gave %v", longest, err)
 		}
-		if wait := g.client.Patience(g.ns, aCensus(), 0); wait != 0 {
+		if wait := g.client.Timeout(g.ns, aCensus(), 0); wait != 0 {
 			g.t.Errorf("another kind of query may take %v", wait)
 		}
 		time.Sleep(route.ReadGrantLife)

@@ -18,11 +18,11 @@ type absence struct {
 	fateEpoch uint64
 }
 
-// observe returns the absences that go on, and the nodes that have been down for `limit` and are not yet written off.
+// observe returns the absences that go on, and the nodes that have been down for `limit` and are not yet declared dead.
 func (before absences) observe(nodes []*clusterpb.Node, now time.Time, limit time.Duration) (after absences, due []*clusterpb.Node) {
 	after = absences{}
 	for _, node := range nodes {
-		if !node.Down || node.WrittenOff || node.Removed {
+		if !node.Down || node.DeclaredDead || node.Removed {
 			continue
 		}
 		key := absence{node.Id, cluster.FateEpoch(node)}
@@ -37,25 +37,25 @@ func (before absences) observe(nodes []*clusterpb.Node, now time.Time, limit tim
 	return after, due
 }
 
-// writeOff has the root's leader write off the nodes that stay down. Every meta node keeps the time, so that an
+// declareDead has the root's leader declare nodes dead if they stay down. Every meta node keeps the time, so that an
 // election does not start it again.
-func (m *Member) writeOff(ctx context.Context) {
+func (m *Member) declareDead(ctx context.Context) {
 	var away absences
 	for ctx.Err() == nil {
 		changed := m.Maps.Changed()
 		var due []*clusterpb.Node
 		away, due = away.observe(m.Maps.Map().Nodes(), time.Now(), m.RepairAfter)
 		if _, leads := m.rootStatus(); leads {
-			m.proposeWriteOffs(due)
+			m.proposeDeclaringDead(due)
 		}
 		pause(ctx, pulse.Next(m.round), changed)
 	}
 }
 
-func (m *Member) proposeWriteOffs(due []*clusterpb.Node) {
+func (m *Member) proposeDeclaringDead(due []*clusterpb.Node) {
 	for _, node := range due {
 		err := m.proposeRoot(&clusterpb.Command{Op: &clusterpb.Command_UpdateNode{UpdateNode: &clusterpb.UpdateNode{
-			Id: node.Id, Incarnation: node.Incarnation, SeenEpoch: node.Epoch, WrittenOff: new(true),
+			Id: node.Id, Incarnation: node.Incarnation, SeenEpoch: node.Epoch, DeclaredDead: new(true),
 		}}})
 		if err != nil {
 			m.Log.Debug("cannot write a node off yet", "name", node.Name, "error", err)

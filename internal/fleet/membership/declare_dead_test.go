@@ -7,7 +7,7 @@ import (
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 )
 
-func TestANodeIsDueToBeWrittenOffOnlyAfterOneUnbrokenAbsence(t *testing.T) {
+func TestANodeIsDueToBeDeclaredDeadOnlyAfterOneUnbrokenAbsence(t *testing.T) {
 	var away absences
 	start := time.Now()
 	for _, look := range []struct {
@@ -20,8 +20,8 @@ func TestANodeIsDueToBeWrittenOffOnlyAfterOneUnbrokenAbsence(t *testing.T) {
 		{29, &clusterpb.Node{FateEpoch: 2, Down: true}, false},
 		{30, &clusterpb.Node{FateEpoch: 4, Down: true}, false}, // It was up between two looks.
 		{40, &clusterpb.Node{FateEpoch: 4, Epoch: 5, Down: true}, true},
-		{41, &clusterpb.Node{FateEpoch: 6, Down: true, WrittenOff: true}, false},
-		{60, &clusterpb.Node{FateEpoch: 6, Down: true, WrittenOff: true}, false},
+		{41, &clusterpb.Node{FateEpoch: 6, Down: true, DeclaredDead: true}, false},
+		{60, &clusterpb.Node{FateEpoch: 6, Down: true, DeclaredDead: true}, false},
 		{61, &clusterpb.Node{FateEpoch: 7, Down: true, Removed: true}, false},
 		{80, &clusterpb.Node{FateEpoch: 7, Down: true, Removed: true}, false},
 	} {

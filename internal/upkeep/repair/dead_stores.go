@@ -9,9 +9,9 @@ import (
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
-// followWriteOffs is for the idle namespaces that hear nothing of a store's loss or crash, since their leader's rows have nothing there.
+// followDeadStores is for the idle namespaces that hear nothing of a store's loss or crash, since their leader's rows have nothing there.
 // Those rows may be wrong. So another replica is asked, one namespace after another, which wakes none.
-func followWriteOffs(ctx context.Context, c Config) {
+func followDeadStores(ctx context.Context, c Config) {
 	for seen := c.Maps.Map(); ctx.Err() == nil; {
 		changed := c.Maps.Changed()
 		if m := c.Maps.Map(); m.FatesEpoch() > seen.FatesEpoch() {
@@ -33,7 +33,7 @@ func followWriteOffs(ctx context.Context, c Config) {
 
 // mayHaveLost takes nil for a node that is new.
 func mayHaveLost(before, now *clusterpb.Node) bool {
-	return now.WrittenOff || before != nil && (now.Crashes != before.Crashes || now.Incarnation != before.Incarnation)
+	return now.DeclaredDead || before != nil && (now.Crashes != before.Crashes || now.Incarnation != before.Incarnation)
 }
 
 // compareIfOverlooked has the rows compared, which stops the wrong replica, if this one has no pack on a node and another has at the same entry.

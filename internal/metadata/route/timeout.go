@@ -81,7 +81,7 @@ func (c *Client) ForUpkeep() *Client {
 	return &Client{net: c.net, maps: c.maps, grants: grants{longest: LongestUpkeep, life: upkeepGrantLife}}
 }
 
-// Patience returns how long to wait for a query: as usual, unless such queries have been outlasting that.
-func (c *Client) Patience(ns *clusterpb.Namespace, query *pb.Query, usual time.Duration) time.Duration {
+// Timeout returns how long to wait for a query: as usual, unless such queries have been outlasting that.
+func (c *Client) Timeout(ns *clusterpb.Namespace, query *pb.Query, usual time.Duration) time.Duration {
 	return max(usual, c.grants.of(ns.Id, query))
 }

@@ -120,7 +120,7 @@ func TestALargeWriteThatCannotAskAgainIsAnsweredThoughItsStoresAreBusy(t *testin
 	r.wantCode("the write", attempt(nil), errs.Unavailable)
 }
 
-func TestARollbackThatIsOvertakenOutlastsStoresThatAreBusy(t *testing.T) {
+func TestARollbackWhoseSourceChangesOutlastsStoresThatAreBusy(t *testing.T) {
 	t.Parallel()
 	for range 10 {
 		if rollBackUnderWriters(t) {
@@ -145,7 +145,7 @@ func rollBackUnderWriters(t *testing.T) (heldUp bool) {
 	must(t, err)
 	defer p.Close()
 	must(t, p.Add(restoreOf("d/", fmt.Sprint("v", files)), nil))
-	must(t, p.spillPiece())
+	must(t, p.stageImplicitly())
 	must(t, p.Add(putOf("note"), upload.Whole{Reader: bytes.NewReader(nil)}))
 	queued, rolledBack := disks.serve(true), make(chan error, 1)
 	go func() { _, err := p.Commit(nil); rolledBack <- err }()

@@ -17,8 +17,8 @@ func (r *rig) mintForAttempts() *varvepb.RequestId {
 	return clock.mint()
 }
 
-// overtakeAttempt is overtake for a client that can ask again.
-func (r *rig) overtakeAttempt(to string, options *varvepb.CommitOptions, meanwhile func(), changes ...*varvepb.Change) (*varvepb.Outcome, error) {
+// changeSourceOfAttempt is changeSource for a client that can ask again.
+func (r *rig) changeSourceOfAttempt(to string, options *varvepb.CommitOptions, meanwhile func(), changes ...*varvepb.Change) (*varvepb.Outcome, error) {
 	p, err := r.Begin(r.t.Context(), Destination{Namespace: tiles, Transaction: to}, 0)
 	must(r.t, err)
 	defer p.Close()
@@ -37,7 +37,7 @@ func (r *rig) overtakeAttempt(to string, options *varvepb.CommitOptions, meanwhi
 	return outcome, err
 }
 
-func TestAnOvertakenRollbackAppliesOnceUnderItsIDAndItsKey(t *testing.T) {
+func TestARollbackWhoseSourceChangesAppliesOnceUnderItsIDAndItsKey(t *testing.T) {
 	t.Parallel()
 	r := newCopiesRig(t)
 	r.put(Destination{}, "d/z", random(100))
@@ -45,7 +45,7 @@ func TestAnOvertakenRollbackAppliesOnceUnderItsIDAndItsKey(t *testing.T) {
 	later := random(100)
 	attempt := func(id *varvepb.RequestId, key string, meanwhile func()) (*varvepb.Outcome, error) {
 		for {
-			outcome, err := r.overtakeAttempt("", &varvepb.CommitOptions{RequestId: id, IdempotencyKey: key}, meanwhile, restoreOf("d/", "v1"))
+			outcome, err := r.changeSourceOfAttempt("", &varvepb.CommitOptions{RequestId: id, IdempotencyKey: key}, meanwhile, restoreOf("d/", "v1"))
 			if err == nil || !errs.From(err, "").InProgress {
 				return outcome, err
 			}
@@ -75,7 +75,7 @@ func TestALargeWriteToABranchKeepsTheVersionOfItsFirstAttemptWhileTheHeadMoves(t
 	r, named := newCopiesRig(t), random(100)
 	r.manyPacks("d/")
 	r.put(Destination{}, "d/z", named)
-	r.readingPatience = time.Nanosecond
+	r.readingTimeout = time.Nanosecond
 	to, options := Destination{Transaction: r.beginRef("branch")}, &varvepb.CommitOptions{RequestId: r.mintForAttempts()}
 	r.eventually("the copy is acknowledged", func() bool {
 		_, err := r.publish(to, options, &pb.Change{Change: copyOfFolder("d/", "~0", "e/")}, nil)

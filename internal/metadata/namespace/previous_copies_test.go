@@ -19,7 +19,7 @@ func (b *rig) swapTo(nodes []uint32, old *blockpb.Pack, change *pb.Change) *pb.R
 }
 
 // The removal of a node goes by this list. The block cannot move again while too few stores are left for its stripe.
-func TestANodeStillHoldsAFallbackWhetherOrNotItsSuccessorIsKnownToBeLost(t *testing.T) {
+func TestANodeStillHoldsAPreviousCopyWhetherOrNotItsSuccessorIsKnownToBeLost(t *testing.T) {
 	b, change := newRig(t), put("a", "x")
 	b.wantVersion(b.apply(b.request([]uint32{10, 11, 12}, change)), 1)
 	old := b.packOf("a")
@@ -31,11 +31,11 @@ func TestANodeStillHoldsAFallbackWhetherOrNotItsSuccessorIsKnownToBeLost(t *test
 	check := func() {
 		t.Helper()
 		held := heldBy(12)
-		if found := held.Fallbacks.GetFound(); len(held.Packs) > 0 || len(found) != 1 || !blocks.SamePack(found[0].Places[0].Pack.Id, old.Id) ||
-			found[0].Places[0].Pack.Size != old.Size || !blocks.SamePack(held.Fallbacks.Successors[found[0].Successors[0]].Id, stripe.Id) {
+		if found := held.PreviousCopies.GetFound(); len(held.Packs) > 0 || len(found) != 1 || !blocks.SamePack(found[0].Places[0].Pack.Id, old.Id) ||
+			found[0].Places[0].Pack.Size != old.Size || !blocks.SamePack(held.PreviousCopies.Successors[found[0].Successors[0]].Id, stripe.Id) {
 			t.Fatalf("a node of the old copies is said to hold %v", held)
 		}
-		if held := heldBy(9); len(held.Packs) != 1 || !blocks.SamePack(held.Packs[0].Id, stripe.Id) || len(held.Fallbacks.GetFound()) > 0 {
+		if held := heldBy(9); len(held.Packs) != 1 || !blocks.SamePack(held.Packs[0].Id, stripe.Id) || len(held.PreviousCopies.GetFound()) > 0 {
 			t.Fatalf("a node of the stripe is said to hold %v", held)
 		}
 	}
@@ -47,28 +47,28 @@ func TestANodeStillHoldsAFallbackWhetherOrNotItsSuccessorIsKnownToBeLost(t *test
 	check()
 }
 
-func TestWhatANodeHoldsIsListedWholeHoweverManyFallbacksItHas(t *testing.T) {
-	const files = blocks.MaxRelieved + 300
+func TestWhatANodeHoldsIsListedWholeHoweverManyPreviousCopiesItHas(t *testing.T) {
+	const files = blocks.MaxReleasedCopies + 300
 	b := newRig(t)
 	for i := range files {
 		change := put(fmt.Sprint(i), fmt.Sprint(i))
 		b.commit(change)
 		b.swapTo([]uint32{3, 4, 5}, b.packOf(fmt.Sprint(i)), change)
 	}
-	packs, fallbacks := 0, 0
+	packs, previousCopies := 0, 0
 	for list := (&pb.ListHeld{Node: 1, MoreNodes: []uint32{4}}); ; {
 		held := b.ask(&pb.Query{Op: &pb.Query_ListHeld{ListHeld: list}}).Held
-		packs, fallbacks = packs+len(held.Packs), fallbacks+len(held.Fallbacks.GetFound())
+		packs, previousCopies = packs+len(held.Packs), previousCopies+len(held.PreviousCopies.GetFound())
 		if list.From = held.Next; len(list.From) == 0 {
 			break
 		}
 	}
-	if packs != files || fallbacks != files {
-		t.Fatalf("%d packs and %d fallbacks are listed, want %d of each", packs, fallbacks, files)
+	if packs != files || previousCopies != files {
+		t.Fatalf("%d packs and %d previous copies are listed, want %d of each", packs, previousCopies, files)
 	}
 }
 
-func TestACopyIsDamagedOnlyIfItsFallbackIsLostTooOrItsEntryIsOld(t *testing.T) {
+func TestACopyIsDamagedOnlyIfItsPreviousCopyIsLostTooOrItsEntryIsOld(t *testing.T) {
 	b, change := newRig(t), put("a", "x")
 	b.wantVersion(b.apply(b.request([]uint32{10, 11, 12}, change)), 1)
 	b.swapTo(nine(), b.packOf("a"), change)

@@ -34,7 +34,7 @@ func covers(claim, path string) bool {
 	return path == claim || (claim == "" || strings.HasSuffix(claim, "/")) && strings.HasPrefix(path, claim)
 }
 
-// asOneCommit plans a spill's changes as a small commit on top of a version.
+// asOneCommit plans an implicit transaction's changes as a small commit on top of a version.
 func (s *sim) asOneCommit(t *modelTxn, version uint64) planner {
 	p := planner{model: s.model, tree: s.history[version].files, edits: edits{}, faults: faults{}}
 	for _, w := range t.writes {
@@ -49,9 +49,9 @@ func (s *sim) asOneCommit(t *modelTxn, version uint64) planner {
 	return p
 }
 
-// judgeSpill wants a spill to do just what its changes would do to the head as a small commit, or else to fail as that
+// judgeImplicit wants an implicit transaction to do just what its changes would do to the head as a small commit, or else to fail as that
 // would have at some moment of its life. This knows nothing of claims and stale paths, so it tells whether they are enough.
-func (s *sim) judgeSpill(t *modelTxn, options *varvepb.CommitOptions, result *pb.Result) {
+func (s *sim) judgeImplicit(t *modelTxn, options *varvepb.CommitOptions, result *pb.Result) {
 	code := result.Error.GetCode()
 	if s.watches() && s.judgeRefs(t, code) {
 		return
@@ -81,7 +81,7 @@ func (s *sim) judgeSpill(t *modelTxn, options *varvepb.CommitOptions, result *pb
 	}
 }
 
-// conditionsMet reports whether a commit since the base has changed a path on which a spill's change has a condition.
+// conditionsMet reports whether a commit since the base has changed a path on which an implicit transaction's change has a condition.
 func (s *sim) conditionsMet(t *modelTxn) bool {
 	for _, version := range s.history[t.base+1:] {
 		for _, path := range version.changed {
@@ -93,10 +93,10 @@ func (s *sim) conditionsMet(t *modelTxn) bool {
 	return false
 }
 
-// mayHoldUp reports whether a commit may be told to wait, which only a spill that reads one of its paths can ask.
+// mayHoldUp reports whether a commit may be told to wait, which only an implicit transaction that reads one of its paths can ask.
 func (s *sim) mayHoldUp(all edits) bool {
 	for _, t := range s.open {
-		if t.kind == pb.Transaction_KIND_SPILL && t.waiting != nil && !t.busy || s.holdsWriters(t) {
+		if t.kind == pb.Transaction_KIND_IMPLICIT && t.waiting != nil && !t.busy || s.holdsWriters(t) {
 			for path := range all {
 				if slices.ContainsFunc(t.claims, func(claim string) bool { return covers(claim, path) }) {
 					s.reached["commit held up"] = true
@@ -108,7 +108,7 @@ func (s *sim) mayHoldUp(all edits) bool {
 	return false
 }
 
-// overfillsJobs reports whether a spill has no room for the jobs of a write.
+// overfillsJobs reports whether an implicit transaction has no room for the jobs of a write.
 func (s *sim) overfillsJobs(t *modelTxn, commit *pb.Commit) bool {
 	jobs := len(s.machine.leases.Open[t.lease].Transaction.Jobs)
 	for _, c := range commit.Changes {
@@ -116,27 +116,27 @@ func (s *sim) overfillsJobs(t *modelTxn, commit *pb.Commit) bool {
 			jobs++
 		}
 	}
-	return t.kind == pb.Transaction_KIND_SPILL && jobs > schema.MaxPieceChanges
+	return t.kind == pb.Transaction_KIND_IMPLICIT && jobs > schema.MaxPieceChanges
 }
 
-// spillSights returns what spills must hold, though no query may read it.
-func (s *sim) spillSights() (all []sight) {
+// implicitSights returns what implicit transactions must hold, though no query may read it.
+func (s *sim) implicitSights() (all []sight) {
 	for _, ref := range keysOf(s.open) {
-		if t := s.open[ref]; t.kind == pb.Transaction_KIND_SPILL && !t.busy && len(t.faults) == 0 && !s.mayBePlannedAgain(t) {
+		if t := s.open[ref]; t.kind == pb.Transaction_KIND_IMPLICIT && !t.busy && len(t.faults) == 0 && !s.mayBePlannedAgain(t) {
 			all = append(all, sight{ref, t.base, s.seenBy(t)})
 		}
 	}
 	return all
 }
 
-// mayBePlannedAgain reports whether a spill's intents may be partly those of its base and partly those of later versions.
+// mayBePlannedAgain reports whether an implicit transaction's intents may be partly those of its base and partly those of later versions.
 func (s *sim) mayBePlannedAgain(t *modelTxn) bool {
 	return t.base < s.newest() && t.lease == s.machine.header.StagedCommit.GetLease()
 }
 
 // intentsOf returns how many paths a transaction must say that it changes.
 func (r reader) intentsOf(t *modelTxn) (count int) {
-	if !t.triedOurs && (t.kind != pb.Transaction_KIND_SPILL || !r.mayBePlannedAgain(t)) {
+	if !t.triedOurs && (t.kind != pb.Transaction_KIND_IMPLICIT || !r.mayBePlannedAgain(t)) {
 		return len(t.edits)
 	}
 	rows := r.rows.ScanPrefix(schema.NumberKey(schema.Intents, t.lease))
@@ -147,8 +147,8 @@ func (r reader) intentsOf(t *modelTxn) (count int) {
 	return count
 }
 
-func (r reader) checkSpills() {
-	for _, in := range r.spillSights() {
+func (r reader) checkImplicit() {
+	for _, in := range r.implicitSights() {
 		list := &pb.List{Recursive: true}
 		r.ask(&pb.Query{Ref: in.ref, Op: &pb.Query_List{List: list}}, errs.Invalid)
 		inside := tree.Of(r.rows, r.machine.header, r.machine.leases.Open[r.open[in.ref].lease])
@@ -165,12 +165,12 @@ func (r reader) checkSpills() {
 	}
 }
 
-// raceSpill has another commit meet what a spill reads, before its commit or while it is checked.
-func (s *sim) raceSpill() {
+// raceImplicit has another commit meet what an implicit transaction reads, before its commit or while it is checked.
+func (s *sim) raceImplicit() {
 	if len(s.open) > maxOpenInSim {
 		return
 	}
-	t := s.beginNow(pb.Transaction_KIND_SPILL)
+	t := s.beginNow(pb.Transaction_KIND_IMPLICIT)
 	read := s.drawPath(s.seenBy(t))
 	change := &varvepb.Change{Path: read, Op: &varvepb.Change_Delete{Delete: &varvepb.Delete{MissingOk: true}}}
 	if s.oneIn(2) {
@@ -199,13 +199,13 @@ func (s *sim) raceSpill() {
 	}
 }
 
-// crowdSpill commits to what a spill reads before every piece of its work, which must end all the same. Some of its
+// crowdImplicit commits to what an implicit transaction reads before every piece of its work, which must end all the same. Some of its
 // changes read the same files, or write to the same folder.
-func (s *sim) crowdSpill() {
+func (s *sim) crowdImplicit() {
 	if len(s.open) > maxOpenInSim {
 		return
 	}
-	t, read := s.beginNow(pb.Transaction_KIND_SPILL), []string{"a/", "b/"}
+	t, read := s.beginNow(pb.Transaction_KIND_IMPLICIT), []string{"a/", "b/"}
 	for range 1 + s.IntN(3) {
 		from := oneOf(s, read...)
 		copied := &varvepb.Copy{From: from, Move: s.oneIn(2), MissingOk: !s.oneIn(4)}
@@ -237,12 +237,12 @@ func (s *sim) crowdSpill() {
 	}
 }
 
-// fillJobs gives a spill as many jobs as it takes, and then more. Small pieces would take too long over that.
+// fillJobs gives an implicit transaction as many jobs as it takes, and then more. Small pieces would take too long over that.
 func (s *sim) fillJobs() {
 	if s.pieceWork < pieceWork || len(s.open) > maxOpenInSim || !s.oneIn(8) {
 		return
 	}
-	t, nothing := s.beginNow(pb.Transaction_KIND_SPILL), deleting("none/")
+	t, nothing := s.beginNow(pb.Transaction_KIND_IMPLICIT), deleting("none/")
 	nothing.Change.Recursive, nothing.Change.GetDelete().MissingOk = true, true
 	s.write(t.ref, slices.Repeat([]*pb.Change{nothing}, schema.MaxPieceChanges)...)
 	s.write(t.ref, nothing, s.putting(s.drawPath(nil)))
