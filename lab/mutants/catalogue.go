@@ -61,7 +61,7 @@ func nameByHash() mutant {
 			if !twin.Trashed && name.Writer>>40 == 0 && slices.ContainsFunc(ruling.erase, func(old block.ShardName) bool {
 				return old.Namespace == name.Namespace && old.Writer == name.Writer
 			}) {
-				if verification := c.judges.firstWord(ctx, []block.ShardName{name}); verification != nil && verification[0] != verdictKeep {
+				if word := c.judges.firstWord(ctx, []block.ShardName{name}); word != nil && word[0] != verdictKeep {
 					c.trash([]block.ShardName{name})
 					erase.add([]block.ShardName{name})
 				}
