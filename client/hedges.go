@@ -56,7 +56,8 @@ func (h *hedges[T]) run(ctx context.Context, c *Client, first *watchdog, attempt
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.answered == nil && first.of.final(one.failure) {
-		if h.answered, h.won = one, !h.over; h.won {
+		h.answered, h.won = one, !h.over
+		if h.won {
 			first.cancel(errors.New("another gateway answered first"))
 		}
 		h.callOffAllBut(one)
@@ -80,7 +81,8 @@ func (h *hedges[T]) begin(ctx context.Context, c *Client, first *watchdog) *hedg
 		return nil
 	}
 	one := &hedge[T]{watchdog: c.watch(ctx, route{c.gateways.url(gateway), r}), gateway: gateway}
-	if one.asksProcessing = first.asksProcessing; len(h.all) == 0 {
+	one.asksProcessing = first.asksProcessing
+	if len(h.all) == 0 {
 		h.ofSilence = first.asksProcessing && !first.processing.Load()
 	}
 	h.all = append(h.all, one)
@@ -99,7 +101,8 @@ func (h *hedges[T]) callOffAllBut(kept *hedge[T]) {
 // end waits for those that have begun.
 func (h *hedges[T]) end(callOff bool) {
 	h.mu.Lock()
-	if h.over = true; callOff && !h.won {
+	h.over = true
+	if callOff && !h.won {
 		h.callOffAllBut(nil)
 	}
 	h.mu.Unlock()

@@ -200,7 +200,8 @@ func (c *Client) ListLost(ctx context.Context, namespace string) iter.Seq2[LostF
 		err := names.CheckNamespace(namespace)
 		for err == nil {
 			var out varvepb.ListLostResponse
-			if err = c.query(ctx, c.near(namespace), "ListLost", in, &out); err != nil {
+			err = c.query(ctx, c.near(namespace), "ListLost", in, &out)
+			if err != nil {
 				break
 			}
 			for _, f := range out.Files {
@@ -208,7 +209,8 @@ func (c *Client) ListLost(ctx context.Context, namespace string) iter.Seq2[LostF
 					return
 				}
 			}
-			if in.From = out.Next; len(out.Next) == 0 {
+			in.From = out.Next
+			if len(out.Next) == 0 {
 				return
 			}
 		}

@@ -234,7 +234,8 @@ func (t *Transaction) KeepAlive(ctx context.Context) (stop func()) {
 			if Code(err) == NotFound || Code(err) == Invalid {
 				return
 			}
-			if pause = max(soonestRenewal, info.TTL/4); info.State != "read-only" {
+			pause = max(soonestRenewal, info.TTL/4)
+			if info.State != "read-only" {
 				pause = min(pause, latestRenewal)
 			}
 		}

@@ -91,7 +91,8 @@ func (s *Source) beginBase(g *group, takers []*remoteCopy, urgent bool) {
 	var sendings sync.WaitGroup
 	outlets := make([]outlet, len(takers))
 	for i, c := range takers {
-		if c.basing = true; c.needsBase() {
+		c.basing = true
+		if c.needsBase() {
 			c.after = rows.Index // Entries go on beside it, or the log could outrun a large base.
 		}
 		outlets[i] = outlet{make(chan []byte, laggingRecords), make(chan struct{})}
@@ -133,22 +134,26 @@ func (s *Source) readBase(id uint64, rows consensus.Export, outlets []outlet, ur
 	var slice background.Slice
 	flush := func() error {
 		record := h.seal(contents)
-		if slice.GiveWay(); !urgent {
+		slice.GiveWay()
+		if !urgent {
 			s.rest(time.Since(began))
 		}
-		if outlets = slices.DeleteFunc(outlets, func(o outlet) bool { return o.refuses(record) }); len(outlets) == 0 {
+		outlets = slices.DeleteFunc(outlets, func(o outlet) bool { return o.refuses(record) })
+		if len(outlets) == 0 {
 			return errors.New("no keeper takes it")
 		}
 		h.after, contents, began = h.after+1, contents[:0], time.Now()
 		return nil
 	}
 	err := rows.Each(func(key, value []byte) error {
-		if contents = contents.with(key, value); len(contents) < rowsBytes {
+		contents = contents.with(key, value)
+		if len(contents) < rowsBytes {
 			return nil
 		}
 		return flush()
 	})
-	if h.kind = lastRows; err != nil {
+	h.kind = lastRows
+	if err != nil {
 		return err
 	}
 	return flush()
@@ -176,7 +181,8 @@ func (s *Source) sendBase(g *group, c *remoteCopy, o outlet) {
 		}
 	}
 	s.post(func() {
-		if c.basing, c.baseFailed = false, failure; failure != nil {
+		c.basing, c.baseFailed = false, failure
+		if failure != nil {
 			c.baseAfter = time.Now().Add(min(restFactor*time.Since(began), callTimeout) + s.Every/2)
 		}
 		c.doubt()

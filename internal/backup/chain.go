@@ -103,7 +103,8 @@ func (c *chain) path(p *part) string {
 func (c *chain) verify() (err error) {
 	for _, p := range c.parts {
 		was := *p
-		if err = errors.Join(err, c.scan(p)); *p != was {
+		err = errors.Join(err, c.scan(p))
+		if *p != was {
 			c.tail, c.incoming = nil, nil
 		}
 	}
@@ -177,7 +178,8 @@ func (c *chain) holding(forRecovery bool) *backuppb.Holding {
 		path = c.readable
 	}
 	for i, p := range path() {
-		if holding.Index, holding.Term = p.index, p.term; i == 0 {
+		holding.Index, holding.Term = p.index, p.term
+		if i == 0 {
 			holding.BaseBytes, holding.BaseIndex = p.bytes, p.index
 		} else {
 			holding.EntryBytes += p.bytes
@@ -215,7 +217,8 @@ func (c *chain) addEntries(h header, record []byte) error {
 }
 
 func (c *chain) addRows(h header, record []byte, attempt uint64) error {
-	if c.touched = time.Now(); h.after == 0 {
+	c.touched = time.Now()
+	if h.after == 0 {
 		c.abandonBase()
 		c.incoming, c.attempt, c.tail = c.newPart(), attempt, nil // The old run ends here, so that this base will cover it.
 	}
@@ -255,7 +258,8 @@ func (c *chain) write(p *part, h header, record []byte) error {
 	if info, err := file.Stat(); err != nil || info.Size() != p.bytes {
 		return errors.Join(errors.New("a file of the backup has changed on the disk"), err, c.verify())
 	}
-	if _, err = file.WriteAt(record, p.bytes); err == nil {
+	_, err = file.WriteAt(record, p.bytes)
+	if err == nil {
 		err = file.SyncData()
 	}
 	if err == nil && p.bytes == 0 {

@@ -95,7 +95,8 @@ func (s *Source) feed(g *group, c *remoteCopy) {
 	var next run
 	if c.sure && !l.inFlight && len(l.waiting) == 0 {
 		var err error
-		if next, err = s.runAfter(g, c.after); err != nil {
+		next, err = s.runAfter(g, c.after)
+		if err != nil {
 			c.gap = true
 			return
 		}

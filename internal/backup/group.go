@@ -65,7 +65,8 @@ func (s *Source) beginRound(g *group) {
 // refresh makes all that is applied by now the goal.
 func (s *Source) refresh(g *group) {
 	if status, _ := s.replicas.Status(g.id); status.Applied != g.goal {
-		if g.goal = status.Applied; len(g.unmet) == maxGoals {
+		g.goal = status.Applied
+		if len(g.unmet) == maxGoals {
 			g.unmet[maxGoals-1].index = g.goal
 		} else {
 			g.unmet = append(g.unmet, goal{g.goal, time.Now()})
@@ -80,7 +81,8 @@ func (s *Source) visit(g *group) {
 	leads := hosted && status.Leader == status.Self && m.ReplicaSet(g.id) != nil
 	g.leads, g.cites = leads, false
 	settled := !hosted || g.id == cluster.RootGroup || m.NamespaceByID(g.id).GetTombstone() != nil
-	switch delete(s.homeless, g.id); {
+	delete(s.homeless, g.id)
+	switch {
 	case settled:
 		s.marks.forget(g.id)
 	case leads:
@@ -88,12 +90,14 @@ func (s *Source) visit(g *group) {
 	default:
 		settled = s.listen(m, g, status)
 	}
-	if g.asked = false; !settled || g.changed || len(g.noted) > 0 || status.Commit > g.goal {
+	g.asked = false
+	if !settled || g.changed || len(g.noted) > 0 || status.Commit > g.goal {
 		s.unsettled[g.id] = g
 		return
 	}
 	delete(s.unsettled, g.id)
-	if g.records = nil; !leads {
+	g.records = nil
+	if !leads {
 		delete(s.groups, g.id)
 	}
 }
@@ -112,7 +116,8 @@ func (s *Source) listen(m *cluster.Map, g *group, status consensus.Status) (sett
 	if mark != g.lastMark {
 		g.lastMark, g.quiet = mark, 0
 	}
-	if settled = follows && covers(mark.Made, g.goal); follows && !settled && !g.asked && (awaited || g.quiet >= quietRounds) {
+	settled = follows && covers(mark.Made, g.goal)
+	if follows && !settled && !g.asked && (awaited || g.quiet >= quietRounds) {
 		s.tell(status.Leader, g.id, Mark{})
 	}
 	return settled
@@ -131,7 +136,8 @@ func (s *Source) lead(m *cluster.Map, g *group, status consensus.Status) (settle
 	if record.Lack == clusterpb.Lack_LACK_OF_ROOM && lack == clusterpb.Lack_LACK_NONE && held <= before.Made && held < g.goal {
 		lack = record.Lack // A full store answers questions too. It has room once it takes something.
 	}
-	if g.unmet = slices.DeleteFunc(g.unmet, func(one goal) bool { return one.index <= held }); lack == clusterpb.Lack_LACK_OF_STORES {
+	g.unmet = slices.DeleteFunc(g.unmet, func(one goal) bool { return one.index <= held })
+	if lack == clusterpb.Lack_LACK_OF_STORES {
 		g.unmet, s.homeless[g.id] = nil, true
 	} else if len(g.unmet) == 0 && held < g.goal {
 		g.unmet = append(g.unmet, goal{g.goal, time.Now()})
@@ -174,7 +180,8 @@ func (g *group) heldTwice() (index uint64, two bool) {
 			held = append(held, c.held.GetIndex())
 		}
 	}
-	if slices.Sort(held); len(held) < preferredKeepers {
+	slices.Sort(held)
+	if len(held) < preferredKeepers {
 		return 0, false
 	}
 	return min(g.held(), held[len(held)-preferredKeepers]), true
@@ -218,7 +225,8 @@ func (g *group) choose(m *cluster.Map, candidates []*clusterpb.Node, record *clu
 	}
 	for i, node := range candidates {
 		if counts(node) && (i < preferredKeepers || lacking > 0) {
-			if chosen = append(chosen, g.copyOn(node)); chosen[len(chosen)-1].failure() == nil {
+			chosen = append(chosen, g.copyOn(node))
+			if chosen[len(chosen)-1].failure() == nil {
 				lacking--
 			}
 		}

@@ -18,7 +18,8 @@ func (c *chain) inherit(p *part, file io.ReaderAt) error {
 	if err != nil {
 		return err
 	}
-	if c.had = max(c.had, beyond); p.kind != someRows {
+	c.had = max(c.had, beyond)
+	if p.kind != someRows {
 		c.had = max(c.had, p.index)
 	}
 	if c.writeEndAgain(p) == nil {
@@ -59,7 +60,8 @@ func lastEntryFrom(file io.ReaderAt, offset int64, group uint64) (last uint64, e
 	for {
 		h, record, err := readRecord(file, offset, group, window)
 		if err == nil {
-			if offset += int64(len(record)); h.kind != someRows {
+			offset += int64(len(record))
+			if h.kind != someRows {
 				last = max(last, h.index)
 			}
 			continue

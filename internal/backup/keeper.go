@@ -199,7 +199,8 @@ func (k *Keeper) answerParcel(request []byte) (transport.Message, error) {
 			if len(item.Record) > 0 {
 				defer k.disk.Take(hurryAt)()
 			}
-			if answer.Holdings[i], err = k.take(item, parcel.Verify, noRoom); err != nil {
+			answer.Holdings[i], err = k.take(item, parcel.Verify, noRoom)
+			if err != nil {
 				answer.Holdings[i] = &backuppb.Holding{Failure: err.Error(), Full: errs.NoRoom(err)}
 			}
 			return nil

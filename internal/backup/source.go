@@ -134,7 +134,8 @@ func (s *Source) hearMarks(_ transport.Peer, data []byte, reply transport.Reply)
 		return
 	}
 	for _, mark := range heard.Marks {
-		if s.marks.raise(mark.Group, Mark{mark.Index, max(mark.Index, mark.Waived)}); max(mark.Index, mark.Waived) == 0 {
+		s.marks.raise(mark.Group, Mark{mark.Index, max(mark.Index, mark.Waived)})
+		if max(mark.Index, mark.Waived) == 0 {
 			s.post(func() {
 				g := s.unsettle(mark.Group)
 				g.asked = true
@@ -236,7 +237,8 @@ func (s *Source) schedule(g *group) {
 func (s *Source) work() {
 	var slice background.Slice
 	for g := s.nextDue(); g != nil; g = s.nextDue() {
-		if slice.GiveWay(); s.groups[g.id] == g {
+		slice.GiveWay()
+		if s.groups[g.id] == g {
 			s.visit(g)
 		}
 	}

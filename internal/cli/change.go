@@ -159,10 +159,12 @@ func (f *commitFlags) single(change client.Change) batch {
 
 // parsePair returns two folders if recursive, and else two files.
 func parsePair(args []string, recursive bool) (from, to client.Address, err error) {
-	if from, err = client.ParseAddress(args[0]); err != nil {
+	from, err = client.ParseAddress(args[0])
+	if err != nil {
 		return from, to, err
 	}
-	if to, err = parseTarget(args[1]); err != nil {
+	to, err = parseTarget(args[1])
+	if err != nil {
 		return from, to, err
 	}
 	if recursive {

@@ -30,7 +30,8 @@ func (a *app) mirrorCreateCommand() *cobra.Command {
 				return invalid("give --from CONFIG and --once: a mirror cannot go on following its source")
 			}
 			options.To, options.Name = c, args[0]
-			if options.Source, err = parseNamespace(cmp.Or(options.Source, args[0])); err != nil {
+			options.Source, err = parseNamespace(cmp.Or(options.Source, args[0]))
+			if err != nil {
 				return err
 			}
 			return a.createMirror(ctx, from, options)
@@ -57,7 +58,8 @@ func (a *app) createMirror(ctx context.Context, from string, options mirror.Opti
 		return err
 	}
 	config.RetryBudget = max(a.retryFor, time.Nanosecond)
-	if options.From, err = client.New(config); err != nil {
+	options.From, err = client.New(config)
+	if err != nil {
 		return err
 	}
 	defer options.From.Close()
@@ -67,7 +69,8 @@ func (a *app) createMirror(ctx context.Context, from string, options mirror.Opti
 		a.resumable = "What has been brought stays. Repeat the command, and it goes on where it stopped."
 	}
 	report, err := mirror.Once(ctx, options)
-	if progress.finish(); err != nil {
+	progress.finish()
+	if err != nil {
 		return err
 	}
 	return a.print(report, func(p page) {

@@ -29,7 +29,8 @@ func (a *app) nsCommand() *cobra.Command {
 // inNamespace is an action whose first argument is a namespace. `run` finds its bare name there.
 func inNamespace(run action) action {
 	return func(ctx context.Context, c *client.Client, args []string) (err error) {
-		if args[0], err = parseNamespace(args[0]); err != nil {
+		args[0], err = parseNamespace(args[0])
+		if err != nil {
 			return err
 		}
 		return run(ctx, c, args)
@@ -87,7 +88,8 @@ func (a *app) nsCreateCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if ns.Public = public; public {
+			ns.Public = public
+			if public {
 				created := client.WithSameNamespaces(ctx, fmt.Sprint(ns.Name, "=", ns.ID))
 				if err := c.SetPublic(created, ns.Name, true); err != nil {
 					return partly(err, "the namespace was created, but may not be public")

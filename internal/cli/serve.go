@@ -132,7 +132,8 @@ Arguments after -- are given to every node's "varve serve".`,
 		},
 		RunE: func(command *cobra.Command, args []string) (err error) {
 			a.started = true
-			if config.Binary, err = os.Executable(); err != nil {
+			config.Binary, err = os.Executable()
+			if err != nil {
 				return err
 			}
 			config.ServeArgs, config.Out = args, a.narration()

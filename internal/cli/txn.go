@@ -66,7 +66,8 @@ func (a *app) committing(use, short string, parse func(*client.Client, string) (
 			if err != nil {
 				return err
 			}
-			if f.options.Author = authorOr(f.options.Author); names.IsName(t.Ref) {
+			f.options.Author = authorOr(f.options.Author)
+			if names.IsName(t.Ref) {
 				f.options.Message = cmp.Or(f.options.Message, "merge "+t.Ref)
 			}
 			a.onContest = "Write the paths again at " + t.Address("PATH").String() + " and repeat this command, or repeat it with --on-conflict ours or theirs."

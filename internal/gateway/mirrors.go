@@ -35,7 +35,8 @@ func (g *Gateway) reserveVersions(ctx context.Context, ns *clusterpb.Namespace, 
 	}
 	next = era.AfterMirror(max(head, era.Start(ns.Era)), ns.Id)        // A recovery may have undone an earlier finish.
 	reserve := &clusterpb.ReserveEra{Id: ns.Id, Era: era.Of(next) + 1} // It begins late in its era, and may run into the next.
-	if _, err = g.meta.Root(ctx, &clusterpb.Command{Op: &clusterpb.Command_ReserveEra{ReserveEra: reserve}}); err == nil {
+	_, err = g.meta.Root(ctx, &clusterpb.Command{Op: &clusterpb.Command_ReserveEra{ReserveEra: reserve}})
+	if err == nil {
 		err = g.Deposit(ctx)
 	}
 	if errs.Is(err, errs.Unknown) || err == nil && g.maps.Map().NamespaceByID(ns.Id).GetVersionEra() < reserve.Era {

@@ -202,7 +202,8 @@ func (sh *shipper) fetchFiles(ctx context.Context, pieces []*piece) error {
 			return sh.source.blamed(errs.New(errs.Unavailable, "%d files were asked for, and %d came", len(request.Paths), n))
 		}
 		for _, content := range answer.Contents {
-			if pieces[0].data = content.Data; content.Error != nil {
+			pieces[0].data = content.Data
+			if content.Error != nil {
 				if err := sh.checkLost(ctx, pieces[0], content.Error); err != nil {
 					return err
 				}
@@ -214,7 +215,8 @@ func (sh *shipper) fetchFiles(ctx context.Context, pieces []*piece) error {
 }
 
 func (sh *shipper) fetchRange(ctx context.Context, p *piece) (err error) {
-	if p.data = sh.fresh.find(p.block.Sha256); p.data != nil {
+	p.data = sh.fresh.find(p.block.Sha256)
+	if p.data != nil {
 		return nil
 	}
 	file := client.Address{Namespace: sh.Source, Ref: refOf(p.version, sh.branch), Path: p.file.Path}
@@ -258,7 +260,8 @@ func (sh *shipper) checkLost(ctx context.Context, p *piece, err error) error {
 	if err := sh.source.stat(ctx, refOf(p.version, sh.branch), now); err != nil {
 		return err
 	}
-	if p.lost = now.File.Size == p.file.Size && slices.EqualFunc(now.File.Blocks, p.file.Blocks, sameBlock); !p.lost {
+	p.lost = now.File.Size == p.file.Size && slices.EqualFunc(now.File.Blocks, p.file.Blocks, sameBlock)
+	if !p.lost {
 		return errBusyBranch(sh.branch)
 	}
 	return nil
@@ -288,7 +291,8 @@ func (sh *shipper) upload(ctx context.Context, holder, protection string, pieces
 	if err := sh.To.Transaction(sh.Name, holder).HoldAs(sh.mirror.bind(ctx), protection, blocks); err != nil {
 		return err
 	}
-	if sh.sentBytes.Add(bytes); sh.Sent != nil {
+	sh.sentBytes.Add(bytes)
+	if sh.Sent != nil {
 		sh.Sent(bytes)
 	}
 	return nil

@@ -60,7 +60,8 @@ func (j *job) bringBranch(ctx context.Context, branch *pb.Transaction) (_ *broug
 			return err
 		})
 	}
-	if brought.id = t.branchID; err == nil {
+	brought.id = t.branchID
+	if err == nil {
 		return brought, nil
 	} else if metChange(err) && errs.Is(j.source.checkBranch(ctx, branch), errs.NotFound) {
 		err = nil
@@ -70,7 +71,8 @@ func (j *job) bringBranch(ctx context.Context, branch *pb.Transaction) (_ *broug
 
 // followWrites imports a branch, and then what has been written since the last pass began, until a pass shows one moment.
 func (t *transfer) followWrites(ctx context.Context, branch *pb.Transaction) (asOf uint64, err error) {
-	if t.branchID, err = t.beginBranch(ctx, branch); err != nil {
+	t.branchID, err = t.beginBranch(ctx, branch)
+	if err != nil {
 		return 0, err
 	}
 	var since uint64
@@ -121,7 +123,8 @@ func (s *site) followBranch(ctx context.Context, branch *pb.Transaction, since u
 
 // readTwice is for a source that is an unfinished mirror. If both readings agree, the branch was like that between them.
 func (t *transfer) readTwice(ctx context.Context, branch *pb.Transaction) (digest string, err error) {
-	if t.branchID, err = t.beginBranch(ctx, branch); err != nil {
+	t.branchID, err = t.beginBranch(ctx, branch)
+	if err != nil {
 		return "", err
 	}
 	first, err := t.sumBranch(ctx, t.source, branch, discard)

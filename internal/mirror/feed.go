@@ -39,7 +39,8 @@ func (j *job) bringDeletions(ctx context.Context, upTo uint64, from []byte) erro
 		if err == nil {
 			_, err = j.apply(ctx, &pb.ImportRequest{Step: &pb.ImportRequest_Deletions{Deletions: page.Deletions}})
 		}
-		if from = page.Deletions.GetNext(); err != nil || len(from) == 0 {
+		from = page.Deletions.GetNext()
+		if err != nil || len(from) == 0 {
 			return err
 		}
 	}
@@ -55,7 +56,8 @@ func (s *site) follow(ctx context.Context, request *pb.FeedRequest, give sink) e
 			return s.blamed(errs.New(errs.NotFound, "there is no version after %d", request.After))
 		}
 		for _, part := range page.Versions {
-			if request.From = part.Next; part.Next == "" {
+			request.From = part.Next
+			if part.Next == "" {
 				request.After = part.Entry.GetVersion()
 			}
 			if err := give(part); err != nil {
@@ -84,14 +86,16 @@ func (s *site) subtract(ctx context.Context, head uint64, from string, whole fun
 		part.After, part.Changes = head, nil
 		part.Gaps = slices.DeleteFunc(part.Gaps, func(gap *pb.Recovery) bool { return gap.ResumedVersion <= head })
 		for _, change := range files {
-			if deleteUpTo(change.File.GetPath()); own != "" && own == change.File.GetPath() {
+			deleteUpTo(change.File.GetPath())
+			if own != "" && own == change.File.GetPath() {
 				own, err, _ = next()
 			}
 			if change.File.GetVersion() > head {
 				part.Changes = append(part.Changes, change)
 			}
 		}
-		if deleteUpTo(part.Next); err != nil {
+		deleteUpTo(part.Next)
+		if err != nil {
 			return err
 		}
 		return give(part)

@@ -53,7 +53,8 @@ func (e *ending) attempt(ctx context.Context) (Report, error) {
 	}
 	e.differing = ""
 	lacks, err := e.findShortfall(ctx, source, mirror, e.hasBranch)
-	switch e.compared = true; {
+	e.compared = true
+	switch {
 	case err != nil:
 		return Report{}, err
 	case lacks.olderVersions:
@@ -111,7 +112,8 @@ func (e *ending) bringRest(ctx context.Context) (*pb.ImportFinish, error) {
 		return nil, err
 	}
 	finish := &pb.ImportFinish{Head: mirror.Head, Settings: limitsOf(source.Settings), Witness: e.witness}
-	if finish.BranchIds, err = e.bringBranches(ctx, named.branches, mirror.Head); err != nil {
+	finish.BranchIds, err = e.bringBranches(ctx, named.branches, mirror.Head)
+	if err != nil {
 		return nil, err
 	}
 	return finish, e.bringHealed(ctx, source, &named)
@@ -133,7 +135,8 @@ func (e *ending) bringBranches(ctx context.Context, open []*pb.Transaction, head
 	for _, branch := range open {
 		key := keyOf(branch)
 		if e.brought[key] == nil && branch.Base <= head {
-			if e.brought[key], err = e.bringBranch(ctx, branch); err != nil {
+			e.brought[key], err = e.bringBranch(ctx, branch)
+			if err != nil {
 				return nil, err
 			}
 		}
@@ -142,7 +145,8 @@ func (e *ending) bringBranches(ctx context.Context, open []*pb.Transaction, head
 		}
 	}
 	var ended []*pb.Transaction
-	if e.owed, ended = partition(e.owed, func(b *pb.Transaction) bool { return e.brought[keyOf(b)] != nil }); len(ended) > 0 {
+	e.owed, ended = partition(e.owed, func(b *pb.Transaction) bool { return e.brought[keyOf(b)] != nil })
+	if len(ended) > 0 {
 		return nil, e.source.blamed(errs.New(errs.Conflict, "the branch %s has ended, and the mirror may lack its merge", ended[0].Ref))
 	}
 	return ids, nil
@@ -245,7 +249,8 @@ func (j *job) report(ctx context.Context, source, mirror *pb.Namespace, lacks sh
 	} else if scheme := j.protections.unmatched(); scheme != "" && !j.created { // An earlier run may have brought such files.
 		r.Notes = append(r.Notes, "this namespace has no equal of "+scheme+", so any file that had that at the source is weaker here; `varve ns set "+j.Name+"` raises it")
 	}
-	if r.LostFiles, err = j.mirror.countLost(ctx); r.LostFiles > 0 {
+	r.LostFiles, err = j.mirror.countLost(ctx)
+	if r.LostFiles > 0 {
 		r.Notes = append(r.Notes, fmt.Sprintf("files whose bytes are lost for good (%d) are here without them; `varve lost %s` lists them, "+
 			"and each heals when the same content is uploaded", r.LostFiles, j.Name))
 	}

@@ -82,7 +82,8 @@ func (j *job) lacksKeys(ctx context.Context, source *pb.Namespace) (bool, error)
 		}
 	}
 	for from := (&pb.KeysPlace{}); from != nil && len(wanted) > 0; from = page.Next {
-		if page, err = j.mirror.listKeys(ctx, from); err != nil {
+		page, err = j.mirror.listKeys(ctx, from)
+		if err != nil {
 			return false, err
 		}
 		for _, key := range page.Listed {

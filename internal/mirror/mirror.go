@@ -162,7 +162,8 @@ func (j *job) apply(ctx context.Context, step *pb.ImportRequest) (*pb.Outcome, e
 
 // describe asks the mirror first, so that the source is never seen behind it, unless it has gone back.
 func (j *job) describe(ctx context.Context) (source, mirror *pb.Namespace, err error) {
-	if mirror, err = j.mirror.describe(ctx); err == nil {
+	mirror, err = j.mirror.describe(ctx)
+	if err == nil {
 		source, err = j.source.describe(ctx)
 	}
 	switch {

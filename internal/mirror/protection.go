@@ -24,7 +24,8 @@ type protections struct {
 
 func (j *job) learnProtections(ctx context.Context, source, mirror *pb.Settings) error {
 	p := &j.protections
-	if p.source, p.mirror, p.machines = source, mirror, block.MaxWidth; !p.mayBeChosen() {
+	p.source, p.mirror, p.machines = source, mirror, block.MaxWidth
+	if !p.mayBeChosen() {
 		return nil
 	}
 	list, err := ask[pb.ListNodesResponse](ctx, j.mirror, "ListNodes", &pb.ListNodesRequest{})

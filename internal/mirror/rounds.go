@@ -98,7 +98,8 @@ func (p *pass) resume(ctx context.Context, source, mirror *pb.Namespace) (*trans
 	if err != nil || !slices.ContainsFunc(open, func(each *pb.Transaction) bool { return each.Ref == state.Transaction }) {
 		return t, err
 	}
-	if t.transaction, t.staged = state.Transaction, state.Staged; t.staged.Next == "" {
+	t.transaction, t.staged = state.Transaction, state.Staged
+	if t.staged.Next == "" {
 		return t, t.commit(ctx)
 	}
 	return t, nil

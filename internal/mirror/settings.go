@@ -53,7 +53,8 @@ func (j *job) createAs(ctx context.Context, id uint64, source *pb.Namespace) err
 	if err := j.To.CreateMirror(ctx, j.Name, id, source, both); !errs.Is(err, errs.Invalid) {
 		return err
 	}
-	if options.Protection = s.GetProtection(); options.Protection != "erasure" {
+	options.Protection = s.GetProtection()
+	if options.Protection != "erasure" {
 		options.Copies = both.Copies
 	}
 	if options.Protection != "replicated" {

@@ -55,7 +55,8 @@ func (j *job) findShortfall(ctx context.Context, source, mirror *pb.Namespace, h
 	if err != nil {
 		return lacks, err
 	}
-	if err = j.mirror.checkRetained(ctx, source.Head); errs.Is(err, errs.NotFound) || errs.From(err, "").GetLostVersion() {
+	err = j.mirror.checkRetained(ctx, source.Head)
+	if errs.Is(err, errs.NotFound) || errs.From(err, "").GetLostVersion() {
 		lacks.laterVersions, err = true, nil
 	} else if err == nil {
 		err = j.compareIfKept(ctx, source.Head)

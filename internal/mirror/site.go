@@ -82,7 +82,8 @@ func (s *site) list(ctx context.Context, ref string, visit func(*pb.ListResponse
 		if err == nil {
 			err = visit(page)
 		}
-		if request.From = page.Next; err != nil || len(page.Next) == 0 {
+		request.From = page.Next
+		if err != nil || len(page.Next) == 0 {
 			return err
 		}
 	}
@@ -95,7 +96,8 @@ func (s *site) listSnapshots(ctx context.Context) (all []*pb.Snapshot, _ error) 
 		if err != nil {
 			return nil, err
 		}
-		if all, request.From = append(all, page.Snapshots...), page.Next; page.Next == "" {
+		all, request.From = append(all, page.Snapshots...), page.Next
+		if page.Next == "" {
 			return all, nil
 		}
 	}
@@ -130,7 +132,8 @@ func (s *site) diff(ctx context.Context, before uint64, ref string, most int) (m
 		if len(paths) > most {
 			return nil, errManyPaths
 		}
-		if request.From = page.Next; err != nil || len(page.Next) == 0 {
+		request.From = page.Next
+		if err != nil || len(page.Next) == 0 {
 			return paths, err
 		}
 	}

@@ -30,7 +30,8 @@ type verdict struct {
 
 // weigh takes the age of the oldest call, and reports whether the verdict has changed.
 func (v *verdict) weigh(ageTicks uint64) (changed bool) {
-	if v.calm++; ageTicks >= slowTicks {
+	v.calm++
+	if ageTicks >= slowTicks {
 		v.calm = 0
 	}
 	was := v.hung

@@ -30,7 +30,8 @@ func Run(ctx context.Context, config Config) (err error) {
 	if config.Listener != nil {
 		defer config.Listener.Close()
 	}
-	if config, err = config.withDefaults(); err != nil {
+	config, err = config.withDefaults()
+	if err != nil {
 		return err
 	}
 	lock, err := lockDirectory(config.FS, config.Dir)
@@ -42,7 +43,8 @@ func Run(ctx context.Context, config Config) (err error) {
 		return cannotStart(err)
 	}
 	if config.Listener == nil {
-		if config.Listener, err = new(net.ListenConfig).Listen(ctx, "tcp", config.Listen); err != nil {
+		config.Listener, err = new(net.ListenConfig).Listen(ctx, "tcp", config.Listen)
+		if err != nil {
 			return err
 		}
 	}
@@ -77,7 +79,8 @@ func Run(ctx context.Context, config Config) (err error) {
 			config.Log.Warn("the node goes on as the incarnation that it was", "because", err)
 		}
 		if (errors.Is(err, store.ErrReopen) || errors.Is(err, membership.ErrReinstated)) && !renew && renewals < maxRenewals {
-			if rolledBack = nil; ctx.Err() != nil {
+			rolledBack = nil
+			if ctx.Err() != nil {
 				return nil
 			}
 			continue
@@ -86,7 +89,8 @@ func Run(ctx context.Context, config Config) (err error) {
 		// The next try is as a new process's would be.
 		if !n.served && !n.stopping && !renew && (served && byFailingDisk(err) || errs.QuotesNoRoom(err)) {
 			config.Log.Error("the node cannot open its disk anew, and goes on trying", "error", err)
-			if rolledBack, resumed, renewals = nil, false, renewals-1; !port.refuseFor(ctx, reopenPause) {
+			rolledBack, resumed, renewals = nil, false, renewals-1
+			if !port.refuseFor(ctx, reopenPause) {
 				return nil
 			}
 			continue
@@ -97,7 +101,8 @@ func Run(ctx context.Context, config Config) (err error) {
 			}
 			return err
 		}
-		if rolledBack = &found; ctx.Err() != nil {
+		rolledBack = &found
+		if ctx.Err() != nil {
 			return nil
 		}
 	}
@@ -203,7 +208,8 @@ func (p *port) refuseFor(ctx context.Context, pause time.Duration) bool {
 func (p *port) turn(ctx context.Context) net.Listener {
 	over := make(chan struct{})
 	return &turn{port: p, over: over, end: sync.OnceFunc(func() {
-		if close(over); ctx.Err() != nil {
+		close(over)
+		if ctx.Err() != nil {
 			p.close()
 		}
 	})}

@@ -162,7 +162,8 @@ func (n *node) introduce(identity *membershippb.Identity, address string) (err e
 			return err
 		}
 	}
-	if n.record, err = n.Config.record(fallback); err != nil {
+	n.record, err = n.Config.record(fallback)
+	if err != nil {
 		return err
 	}
 	n.record.Address, n.record.DiskId, n.wasMember = address, identity.DiskId, identity.ClusterId != ""
@@ -275,7 +276,8 @@ func (n *node) runLoops(ctx context.Context, identity *membershippb.Identity, ru
 	group.Go(func() error {
 		// An old copy of a running node's directory must not draw that node's calls to itself.
 		if known := parts.Maps.Map().Node(identity.Node.Id); known != nil && known.Address != n.record.Address {
-			if n.witness.AwaitFirstLook(ctx); ctx.Err() != nil {
+			n.witness.AwaitFirstLook(ctx)
+			if ctx.Err() != nil {
 				return nil
 			}
 		}

@@ -52,7 +52,8 @@ func (w *watchedFS) do(call func() error) (err error) {
 	defer func() {
 		w.mu.Lock()
 		defer w.mu.Unlock()
-		if w.calls[began]--; w.calls[began] == 0 {
+		w.calls[began]--
+		if w.calls[began] == 0 {
 			delete(w.calls, began)
 		}
 		if err != nil && w.ticks-began >= hungTicks {

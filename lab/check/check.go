@@ -133,7 +133,8 @@ func (c *checker) checkNamespace() {
 	if !c.record.Untold {
 		c.checkAudits()
 	}
-	if c.gather(); c.record.AllNoted {
+	c.gather()
+	if c.record.AllNoted {
 		c.checkCarriesOn()
 	}
 	if c.Unread != "" {
@@ -270,7 +271,8 @@ func (c *checker) author(version uint64, signature string) *Write {
 
 // breach takes its time from the first call, write or time among the evidence.
 func (c *checker) breach(promise, what string, evidence ...any) {
-	if c.verdict.Broken[promise]++; c.verdict.Broken[promise] > shownPerPromise {
+	c.verdict.Broken[promise]++
+	if c.verdict.Broken[promise] > shownPerPromise {
 		return
 	}
 	breach := Breach{Promise: promise, Namespace: c.Name, What: what}

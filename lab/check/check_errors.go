@@ -18,10 +18,12 @@ func (c *checker) checkErrors() {
 	for _, call := range c.Calls {
 		if !call.Final {
 			c.count("calls")
-			if c.verdict.Counts["all calls"]++; call.isAnswered() {
+			c.verdict.Counts["all calls"]++
+			if call.isAnswered() {
 				c.verdict.Counts["all calls answered"]++
 			}
-			if c.count("answered " + call.Code); call.S3 && call.Code == CodeOK {
+			c.count("answered " + call.Code)
+			if call.S3 && call.Code == CodeOK {
 				c.count("S3 " + call.Kind + "s")
 			}
 		}

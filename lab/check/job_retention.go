@@ -52,7 +52,8 @@ func (j *job) probeNewest(ctx context.Context, head uint64) {
 func (j *job) runPins(ctx context.Context, stop <-chan struct{}) {
 	for j.rest(stop, j.load.Rest) {
 		var of uint64
-		if j.look(ctx); j.oneIn(2) {
+		j.look(ctx)
+		if j.oneIn(2) {
 			of = j.drawVersion()
 		}
 		if j.oneIn(2) {
@@ -65,7 +66,8 @@ func (j *job) runPins(ctx context.Context, stop <-chan struct{}) {
 		}
 		name := fmt.Sprintf("pin-%016x", j.random.Uint64())
 		if ack, _ := j.submit(ctx, Write{Snapshot: name, Of: of}); ack != nil {
-			if j.readPinned(ctx, stop, Call{Snapshot: name}); !j.oneIn(5) {
+			j.readPinned(ctx, stop, Call{Snapshot: name})
+			if !j.oneIn(5) {
 				j.submit(ctx, Write{Snapshot: name, Remove: true})
 				j.submit(ctx, Write{Snapshot: name})
 			}
@@ -83,7 +85,8 @@ func (j *job) readPinned(ctx context.Context, stop <-chan struct{}, call Call) {
 			return
 		}
 		for _, file := range listing.Files {
-			if call.Path = file.Path; !j.rest(stop, j.load.Rest) || j.view(ctx, call).Code != CodeOK {
+			call.Path = file.Path
+			if !j.rest(stop, j.load.Rest) || j.view(ctx, call).Code != CodeOK {
 				break
 			}
 		}

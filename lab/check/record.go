@@ -340,7 +340,8 @@ func (f Fault) replicasOf(h *History) []string {
 
 // span is all the time in which the fault may have been in force.
 func (f Fault) span() (from, until time.Duration) {
-	if until = max(f.Begun, f.Ended, f.Until); f.Harm != nil {
+	until = max(f.Begun, f.Ended, f.Until)
+	if f.Harm != nil {
 		until = max(until, f.Harm.Ended)
 	}
 	return f.Begun, until

@@ -156,7 +156,8 @@ func (a *app) judge(f *checkFlags, record *check.Record) error {
 		}
 	}
 	floors := check.FloorsOf(record)
-	if floors["all calls answered"], floors["faults"] = f.minAnswers, f.minFaults; f.calm {
+	floors["all calls answered"], floors["faults"] = f.minAnswers, f.minFaults
+	if f.calm {
 		delete(floors, check.ShardsRepaired)
 	}
 	f.config.Log.Info("judging")

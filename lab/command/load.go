@@ -112,7 +112,8 @@ func (a *app) loadCommand() *cobra.Command {
 func (f *loadFlags) run(ctx context.Context) (result *report.Report, err error) {
 	finish := func() []report.Health { return nil }
 	if f.watchRepair && f.config.Part == 0 {
-		if finish, err = f.where.watchHealth(ctx); err != nil {
+		finish, err = f.where.watchHealth(ctx)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -140,14 +141,17 @@ func (f *loadFlags) complete(file string) error {
 	if err != nil {
 		return err
 	}
-	if c.Workload, err = workload.Parse(data); err != nil {
+	c.Workload, err = workload.Parse(data)
+	if err != nil {
 		return fmt.Errorf("%s: %w", file, err)
 	}
 	c.Workload.Namespaces = cmp.Or(f.namespaces, c.Workload.Namespaces)
-	if c.Duration, err = parseDuration(f.duration); err != nil {
+	c.Duration, err = parseDuration(f.duration)
+	if err != nil {
 		return err
 	}
-	if c.Part, c.Parts, err = parsePart(f.part); err != nil {
+	c.Part, c.Parts, err = parsePart(f.part)
+	if err != nil {
 		return err
 	}
 	c.Target, err = f.where.open(c.Workload)

@@ -43,7 +43,8 @@ func (n *nemesis) heal() {
 	n.awaitWhole()
 	stop()
 	attending.Wait()
-	if n.heedEndings(); n.ctx.Err() == nil {
+	n.heedEndings()
+	if n.ctx.Err() == nil {
 		n.say(operator, "the cluster is whole")
 		n.locked(func() {
 			for _, m := range n.members {
@@ -201,7 +202,8 @@ func (n *nemesis) remove(node string) error {
 			}
 		}
 		status, err := c.Status(ctx)
-		if members = status.Nodes; err == nil && status.RootLeader == "" {
+		members = status.Nodes
+		if err == nil && status.RootLeader == "" {
 			err = errors.New("the root does not answer")
 		}
 		return err

@@ -170,7 +170,8 @@ func (n *nemesis) end(who string, how ending, nodes ...string) {
 			ctx, cancel := context.WithTimeout(context.WithoutCancel(n.ctx), n.Timeout)
 			defer cancel()
 			// A disk that has failed may well fail to close, but must not hang the stop.
-			if err = n.site.Stop(ctx, node); ctx.Err() == nil && (was.since.lostShards || was.since.lostReplicas) {
+			err = n.site.Stop(ctx, node)
+			if ctx.Err() == nil && (was.since.lostShards || was.since.lostReplicas) {
 				err = nil
 			}
 		}

@@ -62,7 +62,8 @@ func (s *scene) restartsBearSilence() bool {
 func (s *scene) waitsFor(namespace, node string) (waits bool) {
 	s.await(namespace+" to answer, or to wait for "+node, func() error {
 		status, err := s.status(s.others(node)...)
-		if waits = names(status, "GROUP_WAITING", namespace+" for "+node); waits || s.locateWithin(namespace, s.DownAfter) {
+		waits = names(status, "GROUP_WAITING", namespace+" for "+node)
+		if waits || s.locateWithin(namespace, s.DownAfter) {
 			return nil
 		}
 		return errors.Join(err, fmt.Errorf("the problems are %v", status.Problems))
@@ -173,7 +174,8 @@ func (n *nemesis) noteOut(node, how string, begun time.Duration) {
 
 func (n *nemesis) noteBack(node string) {
 	var out *check.Fault
-	if n.edit(node, func(m *member) { out, m.out = m.out, nil }); out != nil {
+	n.edit(node, func(m *member) { out, m.out = m.out, nil })
+	if out != nil {
 		out.Until = n.watch.Now()
 		out.Ended = out.Until
 		n.watch.Note(*out)

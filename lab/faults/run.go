@@ -83,7 +83,8 @@ func (n *nemesis) begin(ctx context.Context, config Config) (err error) {
 		n.quota[node.Zone]++
 		watch.Gateways = append(watch.Gateways, check.Gateway{Name: node.Name, URL: node.URL})
 	}
-	if n.watch, err = check.Start(ctx, watch); err != nil {
+	n.watch, err = check.Start(ctx, watch)
+	if err != nil {
 		return fmt.Errorf("start the load: %w", err)
 	}
 	n.must(n.measureSpare())
@@ -98,7 +99,8 @@ func (n *nemesis) play(p *plan, config Config) {
 	for until := time.Now().Add(config.For); time.Now().Before(until) && n.ctx.Err() == nil; {
 		n.round(p, whole)
 		owed := n.where(func(m *member) bool { return m.since.lostShards || m.leaving || m.staying })
-		if whole = p.oneIn(3) != (len(owed) > 0); whole {
+		whole = p.oneIn(3) != (len(owed) > 0)
+		if whole {
 			n.heal()
 		} else {
 			n.sleep(p.between(0, 20*n.Tick))
@@ -205,7 +207,8 @@ func newPlan(traits Traits, config Config) (*plan, error) {
 		}
 		share := e.weight * leaning[e.family]
 		if len(config.Only) > 0 {
-			if share = 0; slices.Contains(config.Only, e.name) || slices.Contains(config.Only, e.family) {
+			share = 0
+			if slices.Contains(config.Only, e.name) || slices.Contains(config.Only, e.family) {
 				share = e.weight
 			}
 		}

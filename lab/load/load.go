@@ -120,7 +120,8 @@ func Run(ctx context.Context, config Config) (*report.Report, error) {
 	if _, err := r.idleConnections(r.Load); err != nil {
 		return nil, err
 	}
-	if r.meeting, err = r.meet(ctx); err != nil {
+	r.meeting, err = r.meet(ctx)
+	if err != nil {
 		return nil, err
 	}
 	defer r.meeting.conn.Close()
@@ -144,7 +145,8 @@ func (r *run) perform(ctx context.Context) (*report.Report, error) {
 
 // prepare fills the namespaces, or finds them filled.
 func (r *run) prepare(ctx context.Context) (err error) {
-	if r.dataset, err = r.findDataset(ctx); err != nil {
+	r.dataset, err = r.findDataset(ctx)
+	if err != nil {
 		return err
 	}
 	r.ledger = ledger.New(ledger.Config{

@@ -98,7 +98,8 @@ func (m *Meter) Measure(ctx context.Context, end time.Time, into *report.Report)
 	}
 	into.CollectedBytes, into.RecodedBytes = int64(sum[collectedName]), int64(sum[recodedName])
 	into.HandOvers = int64(sum["varve_hand_overs_total"])
-	if into.Elections = int64(sum[metrics.Elections]); metrics.ElectionsShared {
+	into.Elections = int64(sum[metrics.Elections])
+	if metrics.ElectionsShared {
 		into.Elections = int64(mostElections)
 	}
 	for _, figure := range [][2]string{

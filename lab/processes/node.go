@@ -47,7 +47,8 @@ type run struct {
 func (n *node) start(command []string) error {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if n.reap(); n.run != nil {
+	n.reap()
+	if n.run != nil {
 		return fmt.Errorf("node %s is running already", n.Name)
 	}
 	theirOrders, orders, err := os.Pipe()
@@ -60,7 +61,8 @@ func (n *node) start(command []string) error {
 		return errors.Join(err, orders.Close())
 	}
 	process, err := child.Spawn(n.log, command, theirOrders, theirReceipts)
-	if err = errors.Join(err, theirReceipts.Close()); err != nil {
+	err = errors.Join(err, theirReceipts.Close())
+	if err != nil {
 		return errors.Join(err, orders.Close(), receipts.Close())
 	}
 	n.run = &run{Process: process, orders: orders, receipts: receipts}
@@ -84,12 +86,14 @@ func (n *node) tell() error {
 	if json.NewEncoder(r.orders).Encode(n.order) != nil {
 		return nil
 	}
-	if r.owed++; r.paused {
+	r.owed++
+	if r.paused {
 		return nil
 	}
 	_ = r.receipts.SetReadDeadline(time.Now().Add(child.Timeout)) // A pipe takes one.
 	_, err := io.ReadFull(r.receipts, make([]byte, r.owed))
-	if r.owed = 0; errors.Is(err, os.ErrDeadlineExceeded) {
+	r.owed = 0
+	if errors.Is(err, os.ErrDeadlineExceeded) {
 		return fmt.Errorf("node %s does not take its orders", n.Name)
 	}
 	return nil
@@ -143,7 +147,8 @@ func (n *node) shiftClock(shift time.Duration) error {
 func (n *node) ask(signal syscall.Signal) *run {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if n.reap(); n.run != nil {
+	n.reap()
+	if n.run != nil {
 		n.run.asked, _ = true, n.run.Signal(signal)
 	}
 	return n.run

@@ -66,7 +66,8 @@ func Open(ctx context.Context, binary, dir string, nodes int, seed uint64) (site
 	if err := s.secure(); err != nil {
 		return nil, err
 	}
-	if s.firstPort, s.ports, err = child.Ports(maxNodes); err != nil {
+	s.firstPort, s.ports, err = child.Ports(maxNodes)
+	if err != nil {
 		return nil, err
 	}
 	for i := range nodes {
@@ -121,7 +122,8 @@ func (s *Site) found(ctx context.Context) error {
 	}
 	var status client.Status
 	for deadline := time.Now().Add(child.Timeout); ctx.Err() == nil && time.Now().Before(deadline); time.Sleep(s.Traits().Tick) {
-		if status, err = first.Status(ctx); err == nil && status.NodesUp == len(nodes) && status.Health == "ok" {
+		status, err = first.Status(ctx)
+		if err == nil && status.NodesUp == len(nodes) && status.Health == "ok" {
 			return nil
 		}
 	}
@@ -253,7 +255,8 @@ func (s *Site) Ended() (endings []faults.Ending) {
 func (s *Site) SetLink(from, to string, link rig.Link) error {
 	number := s.node(to).order.Self
 	return s.node(from).amend(func(o *order) {
-		if o.Links[number] = link; link == (rig.Link{}) {
+		o.Links[number] = link
+		if link == (rig.Link{}) {
 			delete(o.Links, number)
 		}
 	})

@@ -20,7 +20,8 @@ type Places map[string]*Figures
 func (p *Places) at(name string) *Figures {
 	f := (*p)[name]
 	if f == nil {
-		if f = (&Figures{}); *p == nil {
+		f = (&Figures{})
+		if *p == nil {
 			*p = Places{}
 		}
 		(*p)[name] = f

@@ -61,7 +61,8 @@ func (c *Cluster) processes(names []string) []*child.Process {
 	defer c.mu.Unlock()
 	nodes := make([]*child.Process, len(names))
 	for i, name := range names {
-		if nodes[i] = c.running[name]; nodes[i] == nil {
+		nodes[i] = c.running[name]
+		if nodes[i] == nil {
 			c.t.Fatalf("node %q is not running", name)
 		}
 	}

@@ -180,7 +180,8 @@ func (p *Peer) list(node string, namespace uint64, found func(shard Shard, trash
 			return err
 		}
 		for _, shard := range page {
-			if from = shard.Name; from.Namespace != namespace {
+			from = shard.Name
+			if from.Namespace != namespace {
 				return nil
 			}
 			found(Shard{node, shard.Name}, shard.Trashed, shard.Bytes)

@@ -117,7 +117,8 @@ func (s *Shares) Give(f Flow, bytes int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.freeBytes += bytes
-	if s.heldBytes[f] -= bytes; s.heldBytes[f] == 0 {
+	s.heldBytes[f] -= bytes
+	if s.heldBytes[f] == 0 {
 		delete(s.heldBytes, f)
 	}
 	s.waiters = slices.DeleteFunc(s.waiters, func(w *waiter) bool {

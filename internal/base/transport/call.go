@@ -83,11 +83,13 @@ func (n *Net) Call(ctx context.Context, to Peer, lane Lane, kind Kind, m Message
 func (n *Net) queue(r route, h header, m Message, c call) (l *link, id uint64, err error) {
 	// A link may end between being found and being used, and the second try finds its successor.
 	for range 2 {
-		if l, err = n.link(r); err != nil {
+		l, err = n.link(r)
+		if err != nil {
 			break
 		}
 		var due bool
-		if id, due, err = l.add(h, m, c); due {
+		id, due, err = l.add(h, m, c)
+		if due {
 			l.outbox.flush()
 		}
 		if !errors.Is(err, errLinkEnded) {
@@ -108,7 +110,8 @@ func (l *link) add(h header, m Message, c call) (id uint64, due bool, err error)
 		l.lastID++
 		h.id = l.lastID
 	}
-	if due, err = l.outbox.put(h, m, l.outbox.usualHaste()); err != nil {
+	due, err = l.outbox.put(h, m, l.outbox.usualHaste())
+	if err != nil {
 		return 0, false, err
 	}
 	l.used, l.sentBlind = true, l.sentBlind || h.typ != frameCall && !c.echoed

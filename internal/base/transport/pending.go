@@ -35,7 +35,8 @@ func (p *Pending) Error() string { return fmt.Sprintf("%v from node %v", ErrPend
 func (n *Net) Begin(to Peer, lane Lane, kind Kind, m Message) (*Pending, error) {
 	p, c := newPending()
 	var err error
-	if p.link, p.id, err = n.queue(route{to, lane}, header{typ: frameCall, kind: kind}, m, c); err != nil {
+	p.link, p.id, err = n.queue(route{to, lane}, header{typ: frameCall, kind: kind}, m, c)
+	if err != nil {
 		return nil, notSent(to, err)
 	}
 	return p, nil

@@ -47,7 +47,8 @@ func awaitReady(ctx context.Context, config Config, identity *trust.Identity, no
 		case !slices.ContainsFunc(standings, func(s *membershippb.Standing) bool { return s == nil || s.ClusterId != "" }):
 			// A slow node may have founded it all the same, which the next look shows. Only that same node is ever asked.
 			err := found(ctx, identity, addresses[0])
-			if inDoubt = inDoubt || client.Code(err) == client.Unknown; err != nil && !inDoubt {
+			inDoubt = inDoubt || client.Code(err) == client.Unknown
+			if err != nil && !inDoubt {
 				return err
 			}
 		}

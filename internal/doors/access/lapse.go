@@ -35,7 +35,8 @@ func (g *Guard) KeepWord(ctx context.Context) {
 		if g.news.catchUp(ctx) {
 			// Saved word serves only a map with no other admin. A disk that hangs must not hold up the next question.
 			word := g.LastWord()
-			if retry = askGap; g.sightOtherAdmin() == nil && g.gateways.SaveWord != nil && !saving.Swap(true) {
+			retry = askGap
+			if g.sightOtherAdmin() == nil && g.gateways.SaveWord != nil && !saving.Swap(true) {
 				asking.Go(func() { g.gateways.SaveWord(word); saving.Store(false) })
 			}
 		} else {
@@ -54,12 +55,14 @@ func (n *news) lapsed() bool {
 // askGateways goes on from a start until there is word from the root, which as a rule comes before the first question.
 func (g *Guard) askGateways(ctx context.Context) {
 	for pause := staleTimeout; ; pause = min(2*pause, askEvery) {
-		if background.Sleep(ctx, pause); ctx.Err() != nil || g.news.heardAt.Load() != nil || g.news.whole.Load() && !g.LastWord().IsZero() {
+		background.Sleep(ctx, pause)
+		if ctx.Err() != nil || g.news.heardAt.Load() != nil || g.news.whole.Load() && !g.LastWord().IsZero() {
 			return
 		}
 		said := g.gateways.Ask(ctx)
 		g.news.compared.CompareAndSwap(false, said.Compared)
-		if g.news.whole.CompareAndSwap(false, said.Whole); !said.LastWord.IsZero() {
+		g.news.whole.CompareAndSwap(false, said.Whole)
+		if !said.LastWord.IsZero() {
 			g.news.relayedAt.CompareAndSwap(nil, &said.LastWord)
 		}
 	}
@@ -93,7 +96,8 @@ func (g *Guard) checkWord(ctx context.Context, accessKey string) error {
 	if trusted() {
 		return nil
 	}
-	if n.catchUp(ctx); trusted() {
+	n.catchUp(ctx)
+	if trusted() {
 		return nil
 	}
 	why := "has restarted, and has had no word from the root group since"

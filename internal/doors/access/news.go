@@ -93,7 +93,8 @@ func (n *news) begin(q *question) {
 		ctx, cancel := context.WithTimeout(context.Background(), refusalTimeout)
 		defer cancel()
 		_, err := n.root.Refresh(ctx)
-		if q.answered = err == nil; q.answered {
+		q.answered = err == nil
+		if q.answered {
 			n.heardAt.Store(&q.began)
 		}
 		n.askedAt.Store(&q.began)
@@ -101,7 +102,8 @@ func (n *news) begin(q *question) {
 		time.Sleep(askGap - time.Since(q.began))
 		n.mu.Lock()
 		defer n.mu.Unlock()
-		if n.current = nil; n.next != nil {
+		n.current = nil
+		if n.next != nil {
 			n.begin(n.next)
 		}
 	}()

@@ -15,7 +15,8 @@ import (
 const pageRows = 100
 
 func (v *visit) home() error {
-	if v.Namespace = strings.TrimSpace(v.Value("namespace")); v.Namespace != "" {
+	v.Namespace = strings.TrimSpace(v.Value("namespace"))
+	if v.Namespace != "" {
 		if err := names.CheckNamespace(v.Namespace); err != nil {
 			v.Namespace = ""
 			return err
@@ -102,7 +103,8 @@ type crumb struct{ Name, Path string }
 func (v *visit) Crumbs() (crumbs []crumb) {
 	end := 0
 	for name := range strings.SplitAfterSeq(v.Path, "/") {
-		if end += len(name); name != "" {
+		end += len(name)
+		if name != "" {
 			crumbs = append(crumbs, crumb{strings.TrimSuffix(name, "/"), v.Path[:end]})
 		}
 	}

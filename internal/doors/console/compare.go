@@ -144,7 +144,8 @@ func (v *visit) compare(fromRef string, review bool) (*comparison, error) {
 func (v *visit) checkExists(ref string) error {
 	inside, folderErr := v.firstFile(ref, asFolder(v.Path))
 	named, err := v.firstFile(ref, v.Path)
-	if err = cmp.Or(folderErr, err); err != nil || len(inside.Files)+len(inside.Next) > 0 || len(named.Files) > 0 && named.Files[0].Path == v.Path {
+	err = cmp.Or(folderErr, err)
+	if err != nil || len(inside.Files)+len(inside.Next) > 0 || len(named.Files) > 0 && named.Files[0].Path == v.Path {
 		return err
 	}
 	return errs.New(errs.NotFound, "there is no folder or file %q", v.Path)

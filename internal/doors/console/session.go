@@ -49,7 +49,8 @@ func began(session string) (unix int64) {
 // identify takes the holder of a revoked key, or of a session that was ended, for a stranger, who may sign in again.
 func (v *visit) identify() error {
 	if cookie, err := v.r.Cookie(cookieName); err == nil {
-		if v.accessKey = v.provedKey(cookie.Value, time.Now()); v.accessKey != "" {
+		v.accessKey = v.provedKey(cookie.Value, time.Now())
+		if v.accessKey != "" {
 			v.beganUnix = began(cookie.Value)
 		}
 	}

@@ -83,7 +83,8 @@ func (p *Reader) Read(buffer []byte) (int, error) {
 	if dropped := p.unwatch(); dropped != nil {
 		return 0, dropped
 	}
-	if p.waited, p.bytes = p.waited+time.Since(began), p.bytes+n; p.bytes >= strideBytes {
+	p.waited, p.bytes = p.waited+time.Since(began), p.bytes+n
+	if p.bytes >= strideBytes {
 		p.waited, p.bytes = 0, 0
 	}
 	if err == nil || errors.Is(err, io.EOF) {
@@ -97,7 +98,8 @@ func (p *Reader) Read(buffer []byte) (int, error) {
 func (p *Reader) watch() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	switch p.reading = p.Stalled != nil; {
+	p.reading = p.Stalled != nil
+	switch {
 	case !p.reading:
 	case p.timer == nil:
 		p.timer = time.AfterFunc(stallTimeout-p.waited, p.stall)
@@ -122,7 +124,8 @@ func (p *Reader) stall() {
 	if !p.reading {
 		return
 	}
-	if p.dropped = p.Stalled(); p.dropped != nil {
+	p.dropped = p.Stalled()
+	if p.dropped != nil {
 		_ = p.control.SetReadDeadline(time.Now())
 	} else {
 		p.timer.Reset(stallTimeout / 8)
@@ -186,7 +189,8 @@ func (p patientWriter) writeWatched(stride []byte) (int, error) {
 		if ended {
 			return
 		}
-		if timer.Reset(stallTimeout / 8); p.wanted() {
+		timer.Reset(stallTimeout / 8)
+		if p.wanted() {
 			_ = http.NewResponseController(p.w).SetWriteDeadline(time.Now())
 		}
 	})

@@ -111,7 +111,8 @@ func (d *deletion) conditional() bool { return d.VersionId+d.ETag+d.LastModified
 
 // deleteOrFence fences a call that has succeeded by finding nothing to delete.
 func (r *request) deleteOrFence(deletions []*deletion) (version uint64, err error) {
-	if version, err = r.deleteOnce(deletions); err == nil && r.outcome == nil && !r.final {
+	version, err = r.deleteOnce(deletions)
+	if err == nil && r.outcome == nil && !r.final {
 		err = r.fence("there was nothing to delete")
 	}
 	return version, err
@@ -165,7 +166,8 @@ func (r *request) deleteAll(deletions []*deletion) (version uint64, err error) {
 	switch e := errs.From(err, errs.Unknown); {
 	case lostRace(err):
 		// What came between may have left every condition false, or may have the very ETag that was asked for.
-		if changes, err = r.planDeletions(deletions); err == nil && len(changes) > 0 {
+		changes, err = r.planDeletions(deletions)
+		if err == nil && len(changes) > 0 {
 			err = errRace()
 		}
 		return 0, err

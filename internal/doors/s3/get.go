@@ -93,8 +93,10 @@ func (r *request) getObject() error {
 // So it does for the last bytes of an empty object. Any other range of that is refused with its size, by which AWS's CRT knows that it is empty.
 func (o *objectReply) openRange(open opener) (err error) {
 	a, asked := o.address(pb.Detail_DETAIL_OBJECT), o.Header.Get("Range")
-	if a.Range, err = read.ParseRange(asked); err == nil && asked != "" {
-		if o.download, err = o.find(open, a); err != nil {
+	a.Range, err = read.ParseRange(asked)
+	if err == nil && asked != "" {
+		o.download, err = o.find(open, a)
+		if err != nil {
 			return err
 		}
 		if o.download.File.Size == 0 && a.FromEnd {
@@ -103,13 +105,15 @@ func (o *objectReply) openRange(open opener) (err error) {
 			return nil
 		}
 		since := o.Header.Get("If-Range")
-		if o.partial = since == "" || since == quoted(o.download.Object().Etag); o.partial {
+		o.partial = since == "" || since == quoted(o.download.Object().Etag)
+		if o.partial {
 			return nil
 		}
 		o.download.Close()
 	}
 	a.Range = read.Range{Length: math.MaxUint64}
-	if o.download, err = o.find(open, a); err == nil {
+	o.download, err = o.find(open, a)
+	if err == nil {
 		o.checksum = o.download.Object().Checksum
 	}
 	return err

@@ -125,7 +125,8 @@ func (r *request) reply(document any) error {
 	if err != nil {
 		return err
 	}
-	if body = append([]byte(xml.Header), body...); r.Method == http.MethodGet {
+	body = append([]byte(xml.Header), body...)
+	if r.Method == http.MethodGet {
 		return r.replies.Send(r.ctx, r.caller.Name(), r.w, body, func() { beginXML(r.w, http.StatusOK, body) })
 	}
 	writeXML(r.w, http.StatusOK, body)

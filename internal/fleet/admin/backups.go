@@ -29,7 +29,8 @@ func (f *Fleet) backupsNeeding(ctx context.Context, m *cluster.Map, nodes leaver
 		for ; ; background.Sleep(ctx, applyPoll) {
 			asking, cancel := context.WithTimeout(ctx, syncTimeout)
 			needs = !backup.CanDoWithout(asking, f.net, f.maps.Map(), ns.Id, applied[ns.Id], nodes.has)
-			if cancel(); !needs || ctx.Err() != nil || time.Now().After(until) {
+			cancel()
+			if !needs || ctx.Err() != nil || time.Now().After(until) {
 				return needs, nil
 			}
 		}

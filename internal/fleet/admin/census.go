@@ -75,7 +75,8 @@ func (c census) query() *pb.Query {
 func suspects(m *cluster.Map, takenAsDown func(node uint32) bool) (stores []*pb.Store) {
 	for _, node := range m.Nodes() {
 		store := route.StoreOf(node)
-		if store.Down = store.Down || takenAsDown != nil && takenAsDown(node.Id); store.Down || node.Incarnation > 1 || node.Crashes > 0 {
+		store.Down = store.Down || takenAsDown != nil && takenAsDown(node.Id)
+		if store.Down || node.Incarnation > 1 || node.Crashes > 0 {
 			stores = append(stores, store)
 		}
 	}

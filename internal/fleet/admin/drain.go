@@ -108,7 +108,8 @@ func (f *Fleet) checkDrain(ctx context.Context, m *cluster.Map, leaving *cluster
 // are wider than `machines`. A namespace that does not answer is left out, or it would forbid every drain.
 func (f *Fleet) held(ctx context.Context, m *cluster.Map, node *clusterpb.Node, machines int) (wide []string, bytes uint64) {
 	for _, c := range f.countAll(ctx, orderTimeout, m, census{holder: node.Id, fresh: true}) {
-		if bytes += c.answer.HeldBytes; block.Width(c.answer.HeldWidest) > machines {
+		bytes += c.answer.HeldBytes
+		if block.Width(c.answer.HeldWidest) > machines {
 			wide = append(wide, fmt.Sprintf("%s (%s)", c.ns.Name, block.FormatScheme(c.answer.HeldWidest)))
 		}
 	}

@@ -27,7 +27,8 @@ func (r report) countZones() []*varvepb.Zone {
 		if zones[node.Zone] == nil {
 			zones[node.Zone] = &varvepb.Zone{Name: node.Zone}
 		}
-		if zones[node.Zone].Nodes++; !r.away(node) {
+		zones[node.Zone].Nodes++
+		if !r.away(node) {
 			zones[node.Zone].Up++
 		}
 	}

@@ -85,7 +85,8 @@ func gather(net *transport.Net, branches []*fleetpb.Branch, done func([]*fleetpb
 			if answer := new(fleetpb.Reports); err == nil && answer.UnmarshalVT(response) == nil {
 				reports = append(reports, answer.Reports...)
 			}
-			if awaited--; awaited == 0 {
+			awaited--
+			if awaited == 0 {
 				done(reports)
 			}
 		})

@@ -113,10 +113,12 @@ func (r removal) countUnreadable(ctx context.Context, ns *clusterpb.Namespace, r
 	for {
 		var next []byte
 		// A pack may have been collected since it was listed, and a store may have been busy.
-		if packs, next, err = r.countPage(ctx, ns, replica, list); packs > 0 {
+		packs, next, err = r.countPage(ctx, ns, replica, list)
+		if packs > 0 {
 			packs, next, err = r.countPage(ctx, ns, replica, list)
 		}
-		if list.From = next; packs > 0 || err != nil || len(next) == 0 {
+		list.From = next
+		if packs > 0 || err != nil || len(next) == 0 {
 			return packs, err
 		}
 	}
@@ -141,7 +143,8 @@ func (r removal) countPage(ctx context.Context, ns *clusterpb.Namespace, replica
 	if err != nil || r.sound[sum] {
 		return 0, answer.Held.Next, err
 	}
-	if packs = uint64(r.countNeedy(ctx, ns.Id, answer.Held)); ctx.Err() != nil {
+	packs = uint64(r.countNeedy(ctx, ns.Id, answer.Held))
+	if ctx.Err() != nil {
 		return 0, nil, ctx.Err()
 	}
 	if r.sound != nil {

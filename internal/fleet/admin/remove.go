@@ -124,7 +124,8 @@ func (f *Fleet) RemoveNode(ctx context.Context, r *varvepb.RemoveNodeRequest) (*
 		}
 	}
 	if rootErr != nil {
-		if nodes, err = f.unblockRoot(ctx, m, nodes, r.Force); err != nil {
+		nodes, err = f.unblockRoot(ctx, m, nodes, r.Force)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -231,7 +232,8 @@ func (f *Fleet) checkDown(ctx context.Context, m *cluster.Map, nodes leavers, t 
 	if stores := nodes.stores(); len(stores) > 0 && len(why) == 0 && !force {
 		why = removal{Fleet: f, nodes: stores, answered: t.answered, failed: t.failed, waiting: waiting}.objections(ctx, m, orderTimeout)
 	}
-	if why.addIfAny(backupsBehind, behind); len(why) > 0 && !force {
+	why.addIfAny(backupsBehind, behind)
+	if len(why) > 0 && !force {
 		why = appendIf(len(behind) > 0, why, "if the other keepers are gone too, name them in one command")
 		return nil, nodes.stillNeeded(why)
 	}
@@ -305,7 +307,8 @@ func (f *Fleet) countHeldLost(ctx context.Context, m *cluster.Map, stores []uint
 		sum := &pb.Counted{}
 		for _, store := range stores {
 			counted, _, err := f.count(ctx, ns, census{suspects: silent, holder: store, fresh: true})
-			if sum.HeldLost, sum.Applied = sum.HeldLost+counted.HeldLost, counted.Applied; err != nil {
+			sum.HeldLost, sum.Applied = sum.HeldLost+counted.HeldLost, counted.Applied
+			if err != nil {
 				return sum, err
 			}
 		}

@@ -27,7 +27,8 @@ func (f *Fleet) checkReplaceable(ctx context.Context, holder *clusterpb.Node) er
 	if len(why) == 0 {
 		why = removal{Fleet: f, nodes: nodes.stores(), answered: t.answered, failed: t.failed, waiting: waiting}.objections(ctx, m, orderTimeout)
 	}
-	if why.addIfAny(backupsBehind, behind); len(why) == 0 {
+	why.addIfAny(backupsBehind, behind)
+	if len(why) == 0 {
 		return nil
 	}
 	return errs.New(errs.Unavailable, "the name %[1]s belongs to the node at %[2]s, which is down and still needed: %[3]v. Bring it back, or start this one "+

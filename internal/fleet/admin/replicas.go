@@ -210,7 +210,8 @@ func HandOver(ctx context.Context, server *host.Server) {
 			if roomy := filter(heirs, func(id consensus.ReplicaID) bool { return !server.LowOnRoom(id.Peer().Node) }); len(roomy) > 0 {
 				heirs = roomy
 			}
-			if leads = leads || len(heirs) > 0; len(heirs) > 0 && pauses%pausesPerHeir == 0 {
+			leads = leads || len(heirs) > 0
+			if len(heirs) > 0 && pauses%pausesPerHeir == 0 {
 				groups.Transfer(group, heirs[(group+uint64(pauses/pausesPerHeir))%uint64(len(heirs))])
 			}
 		}

@@ -65,7 +65,8 @@ func (f *Fleet) Status(ctx context.Context, _ *varvepb.StatusRequest) (*varvepb.
 	}
 	// The first count does not wait for the reports, since a silent node holds those up for seconds.
 	counts := count()
-	if r.m = reports().failedStores().markIn(m); r.m != m {
+	r.m = reports().failedStores().markIn(m)
+	if r.m != m {
 		counts = count()
 	}
 	r.addNodes()

@@ -48,7 +48,8 @@ func (f *Fleet) OkToStop(ctx context.Context, r *varvepb.OkToStopRequest) (*varv
 	why, t := f.judgeStop(ctx, m, stopping)
 	if began := time.Now(); len(why) == 0 {
 		// Nodes may have failed while the stores were asked.
-		if why = f.askStores(ctx, slices.Sorted(maps.Keys(stopping)), t); len(why) == 0 && time.Since(began) > answerTimeout {
+		why = f.askStores(ctx, slices.Sorted(maps.Keys(stopping)), t)
+		if len(why) == 0 && time.Since(began) > answerTimeout {
 			why, _ = f.judgeStop(ctx, f.maps.Map(), stopping)
 		}
 	}
@@ -88,7 +89,8 @@ func (f *Fleet) judgeStop(ctx context.Context, m *cluster.Map, stopping map[uint
 	var answering []*clusterpb.Namespace
 	var mute, unwritable []string
 	for _, s := range settings {
-		if mute = appendIf(s.err != nil, mute, s.ns.Name); s.err == nil {
+		mute = appendIf(s.err != nil, mute, s.ns.Name)
+		if s.err == nil {
 			answering = append(answering, s.ns)
 			unwritable = appendIf(!staysWritable(m, s.answer, silent, away), unwritable, s.ns.Name)
 		}
@@ -97,7 +99,8 @@ func (f *Fleet) judgeStop(ctx context.Context, m *cluster.Map, stopping map[uint
 	var unreadable, doubted []string
 	stop := removal{Fleet: f, nodes: slices.Sorted(maps.Keys(stopping)), answered: t.answered, failed: t.failed}
 	for _, found := range f.becomeUnreadable(ctx, m, answering, stop, silent, away, t.inDoubt) {
-		if mute = appendIf(found.err != nil, mute, found.ns.Name); found.err == nil {
+		mute = appendIf(found.err != nil, mute, found.ns.Name)
+		if found.err == nil {
 			unreadable = appendIf(found.answer.Lost > 0, unreadable, fmt.Sprintf("%d of %s", found.answer.Lost, found.ns.Name))
 			doubted = appendIf(found.answer.Doubted > 0, doubted, fmt.Sprintf("%d of %s", found.answer.Doubted, found.ns.Name))
 		}

@@ -55,7 +55,8 @@ func (r removal) countStranded(ctx context.Context, ns *clusterpb.Namespace, pro
 	list, withAll := &pb.ListHeld{Node: r.nodes[0], MoreNodes: r.nodes[1:]}, removal{Fleet: r.Fleet, answered: r.answered, failed: r.failed}
 	for {
 		if from, begun := progress.next.Load(ns.Id); begun {
-			if list.From = from.([]byte); len(list.From) == 0 {
+			list.From = from.([]byte)
+			if len(list.From) == 0 {
 				return 0, nil
 			}
 		}

@@ -141,7 +141,8 @@ func (m *Monitor) Run(ctx context.Context) {
 			m.addWaits(&s, m.usage.correct(&s, m.Config, asked || busy && s.worst() >= leastDelay/10))
 		}
 		worried := m.judge(s) && busy
-		if examined = worried || asked; examined || busy && time.Since(m.calledAt) >= idlePeriod-period/2 {
+		examined = worried || asked
+		if examined || busy && time.Since(m.calledAt) >= idlePeriod-period/2 {
 			m.ask(examined, worried)
 		}
 	}
@@ -228,7 +229,8 @@ func (m *Monitor) judge(s sample) (worried bool) {
 
 func (m *Monitor) announce(was, slowness cluster.Slowness) {
 	close(m.changed)
-	switch m.changed = make(chan struct{}); {
+	m.changed = make(chan struct{})
+	switch {
 	case slowness.Limps() && !was.Limps():
 		m.Log.Warn("this node is far slower than its peers, so work will go round it", "cause", slowness.String(),
 			"stalls", m.windows[process].low(), "round_trip", m.windows[link].low(), "log_sync", m.windows[logDisk].low(), "store_sync", m.windows[storeDisk].low())
@@ -242,7 +244,8 @@ func (m *Monitor) announce(was, slowness cluster.Slowness) {
 }
 
 func (m *Monitor) judgeAmongCrowded(own time.Duration, now time.Time) {
-	if m.behind++; !m.mostAreQuicker(process, min(own/crowdedFactor, own-2*leastDelay), now) {
+	m.behind++
+	if !m.mostAreQuicker(process, min(own/crowdedFactor, own-2*leastDelay), now) {
 		m.behind = 0
 	}
 	if m.behind >= windowPeriods {
@@ -257,7 +260,8 @@ func (m *Monitor) mostAreQuicker(c cause, bound time.Duration, now time.Time) bo
 		if now.Sub(h.at) > freshFor {
 			delete(m.heard, peer)
 		} else if h.delays[c] > 0 {
-			if known++; h.delays[c] <= bound {
+			known++
+			if h.delays[c] <= bound {
 				quicker++
 			}
 		}

@@ -75,7 +75,8 @@ func (m *Monitor) ask(all, worried bool) {
 		m.peers, m.peersOf = peersOf(now, m.Net.Self().Node), now
 	}
 	peers, sent := m.peers, time.Now()
-	if m.calledAt = sent; !all && len(peers) > 0 {
+	m.calledAt = sent
+	if !all && len(peers) > 0 {
 		peers = peers[rand.N(len(peers)):][:1]
 	}
 	for _, peer := range peers {
@@ -94,7 +95,8 @@ func (m *Monitor) hear(peer transport.Peer, answer *fleetpb.Pace, roundTrip time
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.heard[peer] = h; m.quickest == 0 || roundTrip < m.quickest {
+	m.heard[peer] = h
+	if m.quickest == 0 || roundTrip < m.quickest {
 		m.quickest = roundTrip
 	}
 	if m.speed.outpacedBy(answer) && shareAHome(m.Maps.Map(), m.Net.Self().Node, peer.Node) {

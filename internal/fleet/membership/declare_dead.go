@@ -30,7 +30,8 @@ func (before absences) observe(nodes []*clusterpb.Node, now time.Time, limit tim
 		if !known {
 			since = now
 		}
-		if after[key] = since; now.Sub(since) >= limit {
+		after[key] = since
+		if now.Sub(since) >= limit {
 			due = append(due, node)
 		}
 	}

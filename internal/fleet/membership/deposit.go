@@ -45,7 +45,8 @@ func depositaries(m *cluster.Map, suspect func(node uint32) bool) []*clusterpb.N
 	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
 	turn, inZone := map[uint32]int{}, map[string]int{}
 	for _, node := range nodes {
-		if turn[node.Id] = len(nodes); !node.Down && !suspect(node.Id) {
+		turn[node.Id] = len(nodes)
+		if !node.Down && !suspect(node.Id) {
 			turn[node.Id] = inZone[node.Zone]
 			inZone[node.Zone]++
 		}

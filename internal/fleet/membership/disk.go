@@ -152,7 +152,8 @@ func (m *Member) writeMap() error {
 		return err
 	}
 	whole.PromisedEra = m.Maps.Era()
-	if err = SaveRecord(m.FS, m.Dir, mapFile, whole); err == nil {
+	err = SaveRecord(m.FS, m.Dir, mapFile, whole)
+	if err == nil {
 		m.savedEpoch = whole.Epoch
 	}
 	return err

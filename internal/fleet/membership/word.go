@@ -80,7 +80,8 @@ func AskAround(ctx context.Context, net *transport.Net, maps *cluster.Cache) (sa
 			mu.Lock()
 			defer mu.Unlock()
 			sameMachine := func(other *clusterpb.Node) bool { return other == nil || cluster.SameMachine(node, other) }
-			if heard[cluster.Peer(node)] = true; node.Gateway && !slices.ContainsFunc(gateways, sameMachine) {
+			heard[cluster.Peer(node)] = true
+			if node.Gateway && !slices.ContainsFunc(gateways, sameMachine) {
 				gateways = append(gateways, node)
 			}
 			at := asked.Add(-time.Duration(max(word.AgeMs, 0)) * time.Millisecond)

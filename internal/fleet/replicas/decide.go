@@ -84,7 +84,8 @@ func (s *Manager) note(m *cluster.Map, changes []*clusterpb.ReplicaChange) {
 			s.clocks.shun(id.Peer().Node)
 		}
 	}
-	if s.settledEpoch.Store(0); settled {
+	s.settledEpoch.Store(0)
+	if settled {
 		s.settledEpoch.Store(m.Epoch())
 	}
 }

@@ -50,7 +50,8 @@ func newDraft(m *cluster.Map, f facts) *draft {
 			continue
 		}
 		on := &host{Node: node, away: absent(node) && f.away[node.Id], steady: f.steady[node.Id], open: !absent(node) && !node.Draining && !node.MetaDamaged && !f.shunned[node.Id]}
-		if h.hosts[node.Id] = on; on.open {
+		h.hosts[node.Id] = on
+		if on.open {
 			h.open = append(h.open, on)
 		}
 		if !node.Draining {

@@ -193,7 +193,8 @@ func (p *planner) spare(g *group) int {
 func (p *planner) enlist(g *group, going member, to *host) *clusterpb.ReplicaChange {
 	change := g.change(clusterpb.Act_ACT_ENLIST, uint64(cluster.Replica(to.Node, g.Generation+1)))
 	change.Replaces = going.GetId()
-	if to.arriving++; going.host != nil {
+	to.arriving++
+	if going.host != nil {
 		going.host.departing++
 	}
 	if g.home != nil {

@@ -77,7 +77,8 @@ func (p *planner) shrinkRoot(g *group) bool {
 	}
 	inZone := map[string]int{}
 	for _, voter := range g.voters {
-		if inZone[voter.host.Zone]++; !voter.host.steady || !voter.host.open {
+		inZone[voter.host.Zone]++
+		if !voter.host.steady || !voter.host.open {
 			return false
 		}
 	}

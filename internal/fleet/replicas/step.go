@@ -104,7 +104,8 @@ func canSpare(status consensus.Status, id consensus.ReplicaID) bool {
 		if voter == id {
 			continue
 		}
-		if others++; slices.Contains(status.CaughtUp, voter) {
+		others++
+		if slices.Contains(status.CaughtUp, voter) {
 			keepPace++
 		}
 	}

@@ -20,7 +20,8 @@ func (s *Manager) take(ctx context.Context, m *cluster.Map, group uint64, next s
 	case add:
 		err = s.Host.AddLearner(ctx, group, next.replica)
 	case promote:
-		if err = s.Host.PromoteInPlaceOf(ctx, group, next.replica, sharesVoteWith(m, group, next.replica)); err == nil {
+		err = s.Host.PromoteInPlaceOf(ctx, group, next.replica, sharesVoteWith(m, group, next.replica))
+		if err == nil {
 			s.promoted.Add(1)
 		}
 	case remove:

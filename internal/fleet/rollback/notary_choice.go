@@ -38,10 +38,12 @@ func (p *notaryPool) follow(m *cluster.Map, jammed []transport.Peer) *notaryPool
 		if !node.Meta && !node.Store {
 			continue
 		}
-		if next.all = append(next.all, cluster.Peer(node)); node.Down || node.StoreDead {
+		next.all = append(next.all, cluster.Peer(node))
+		if node.Down || node.StoreDead {
 			continue
 		}
-		if next.able = append(next.able, cluster.Peer(node)); !node.Draining {
+		next.able = append(next.able, cluster.Peer(node))
+		if !node.Draining {
 			next.fit = append(next.fit, cluster.Peer(node))
 		}
 	}

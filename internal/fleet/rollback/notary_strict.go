@@ -30,7 +30,8 @@ func (p *notaryPool) choose(voters []transport.Peer) quorum.Notaries {
 	machines := p.machinesAmong(p.able, voters)
 	if len(machines) < quorum.LeastStrict {
 		// Any that returns can then take the place of the next that fails.
-		switch machines = p.oneOnEachMachine(machines, p.all, voters); {
+		machines = p.oneOnEachMachine(machines, p.all, voters)
+		switch {
 		case len(machines) == quorum.LoneSet && len(voters) == 1 && p.singleVoter:
 			return quorum.LoneNotaries(machines)
 		case len(machines) < quorum.LeastStrict:

@@ -197,7 +197,8 @@ func (w *Witness) conclude() (behind string, accuser uint32) {
 	m := w.Maps.Map()
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.chooseWatchers(m); !w.cleared && w.ledger.Behind == "" && w.heardEnough(m) {
+	w.chooseWatchers(m)
+	if !w.cleared && w.ledger.Behind == "" && w.heardEnough(m) {
 		w.cleared, w.urgent = true, true
 	}
 	return w.ledger.Behind, w.accuser

@@ -49,7 +49,8 @@ func (s *Salvage) findBackups(ctx context.Context, m *cluster.Map, group uint64,
 			holding, _ := backup.Ask(ctx, s.Net, cluster.Peer(node), group) // A store that fails is not heard.
 			mu.Lock()
 			defer mu.Unlock()
-			if heard[cluster.Peer(node)] = holding; holding.GetIndex() > found.end.GetIndex() {
+			heard[cluster.Peer(node)] = holding
+			if holding.GetIndex() > found.end.GetIndex() {
 				found.keeper, found.end = node, &clusterpb.BackupEnd{Index: holding.Index, Term: holding.Term}
 			}
 		})
@@ -77,7 +78,8 @@ func (b *backups) account(m *cluster.Map, group uint64, heard map[transport.Peer
 		if len(b.record.GetCurrent()) == 1 && b.record.Current[0] == disk && heard[peer].GetMayBeOld() {
 			b.lone = append(b.lone, store)
 		}
-		switch b.listed = append(b.listed, store); {
+		b.listed = append(b.listed, store)
+		switch {
 		case m.Current(peer) == nil || heard[peer].GetHad() > b.end.GetIndex():
 			b.emptied = append(b.emptied, store)
 		case heard[peer] == nil:
@@ -180,7 +182,8 @@ func (s *Salvage) choose(ctx context.Context, m *cluster.Map, group uint64, fenc
 			return c, fmt.Errorf("its replica on %v no longer answers", failed)
 		}
 		sound := func(f finding) bool { return !f.Rotten }
-		if c.heir = weighed.preferring(sound).preferring(finding.GetHoldsBackup).fullest(); sound(c.heir) && c.heir.HoldsBackup || c.keeper == nil {
+		c.heir = weighed.preferring(sound).preferring(finding.GetHoldsBackup).fullest()
+		if sound(c.heir) && c.heir.HoldsBackup || c.keeper == nil {
 			c.backups = c.besideASurvivor()
 			return c, nil
 		}
@@ -200,7 +203,8 @@ func (s *Salvage) choose(ctx context.Context, m *cluster.Map, group uint64, fenc
 func bestHost(hosts findings) finding {
 	flaws := func(f finding) (count int) {
 		for _, flaw := range []bool{f.NoHost, f.node.MetaFull, f.node.Down, survives(f), f.node.Draining} {
-			if count *= 2; flaw {
+			count *= 2
+			if flaw {
 				count++
 			}
 		}

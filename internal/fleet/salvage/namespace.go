@@ -85,7 +85,8 @@ func (s *Salvage) retell(ctx context.Context, ns *clusterpb.Namespace) string {
 	}
 	answer, _, _ := s.Meta.Query(ctx, ns, &pb.Query{Op: &pb.Query_Describe{Describe: &pb.Describe{}}}) // Without an answer it assumes a loss.
 	last := &varvepb.RecoverNamespaceResponse{}
-	switch report(last, answer.GetDescription().GetRecoveries()); {
+	report(last, answer.GetDescription().GetRecoveries())
+	switch {
 	case last.Recovery == nil:
 		return ". It has been recovered before, which may have lost commits; `varve ns show` will say"
 	case !last.Recovery.Complete:
@@ -128,7 +129,8 @@ func (s *Salvage) awaitEra(ctx context.Context, ns *clusterpb.Namespace, chosen 
 	if err != nil && s.survey(ctx, []*clusterpb.Node{survivor.node}, &fleetpb.Survey{Group: group}, nil)[0].GetNoHost() {
 		return nil, unfinished(ns.Name, fmt.Errorf("the disk of %s has turned out to be damaged", survivor.node.Name))
 	}
-	if report(response, recoveries); err != nil {
+	report(response, recoveries)
+	if err != nil {
 		response.Notes = append(response.Notes, fmt.Sprintf("it cannot say yet what was lost (%v); `varve ns show` and `varve lost` will", err))
 	} else if !await(ctx, func(ctx context.Context) bool { return s.storesChecked(ctx, group) }) {
 		response.Notes = append(response.Notes, "the stores are still being checked for its shards, so `varve lost` may list more files later")

@@ -28,7 +28,8 @@ func (s *Salvage) RecoverRoot(ctx context.Context, r *varvepb.RecoverRootRequest
 	// This node's own cache will take no more of the old era's maps.
 	newest := cluster.NewCache()
 	whole, err := s.Maps.Map().CheckedSince(0)
-	if newest.Merge(whole); err != nil || whole.Epoch == 0 {
+	newest.Merge(whole)
+	if err != nil || whole.Epoch == 0 {
 		return nil, errs.New(errs.Unavailable, "this node has no map of the cluster; ask another")
 	}
 	found := s.surveyRoot(ctx, newest)
@@ -188,7 +189,8 @@ func describeRoot(m *cluster.Map, found findings, survivor finding) *varvepb.Rec
 			stopped = append(stopped, ns.Name)
 		}
 	}
-	if slices.Sort(stopped); len(stopped) > 0 {
+	slices.Sort(stopped)
+	if len(stopped) > 0 {
 		response.Notes = append(response.Notes, "these namespaces have no majority either, and need `varve ns recover` unless their nodes return: "+strings.Join(stopped, ", "))
 	}
 	if m.ArchivedEpoch() > 0 && !survives(survivor) {

@@ -121,7 +121,8 @@ func (s *Salvage) awaitGrowth(ctx context.Context, group uint64) (notes []string
 		}
 		return count
 	}
-	switch await(ctx, func(context.Context) bool { return voters() >= safeVoters || !s.Maps.Map().CanGrow() }); {
+	await(ctx, func(context.Context) bool { return voters() >= safeVoters || !s.Maps.Map().CanGrow() })
+	switch {
 	case voters() >= safeVoters:
 		return nil
 	case s.Maps.Map().CanGrow():

@@ -109,7 +109,8 @@ func (s *Salvage) ask(ctx context.Context, node *clusterpb.Node, request *fleetp
 		response, err = s.Net.Call(ctx, cluster.Peer(node), transport.Calls, kindSurvey, request)
 	}
 	remains := &fleetpb.Remains{}
-	if err = cmp.Or(err, remains.UnmarshalVT(response)); err != nil {
+	err = cmp.Or(err, remains.UnmarshalVT(response))
+	if err != nil {
 		return nil, err
 	}
 	return remains, nil
@@ -122,7 +123,8 @@ func (s *Salvage) answerSurvey(ctx context.Context, survey *fleetpb.Survey) (_ *
 		}
 	}
 	remains := s.remainsOf(survey.Group, survey.Backup)
-	if remains.Meta = s.Server != nil; survey.Weigh && remains.Replica != 0 {
+	remains.Meta = s.Server != nil
+	if survey.Weigh && remains.Replica != 0 {
 		s.weigh(ctx, survey.Group, remains)
 	}
 	if remains.HoldsBackup {
@@ -133,12 +135,14 @@ func (s *Salvage) answerSurvey(ctx context.Context, survey *fleetpb.Survey) (_ *
 	}
 	if survey.Era == 0 {
 		_, rootErr := s.Meta.Refresh(ctx)
-		if remains.RootAnswers = rootErr == nil; !remains.RootAnswers && s.Server != nil {
+		remains.RootAnswers = rootErr == nil
+		if !remains.RootAnswers && s.Server != nil {
 			s.Server.ReleaseMapForRecovery()
 		}
 	}
 	m := s.Maps.Map()
-	if remains.Era = s.Maps.Era(); m.Epoch() > survey.Epoch {
+	remains.Era = s.Maps.Era()
+	if m.Epoch() > survey.Epoch {
 		remains.Delta, err = m.CheckedSince(survey.Epoch)
 	}
 	return remains, err

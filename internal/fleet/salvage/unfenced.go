@@ -48,7 +48,8 @@ func (s *Salvage) mayRunOn(ctx context.Context, m *cluster.Map, group uint64, fo
 	var nodes []transport.Peer
 	var known []quorum.Notaries
 	for _, f := range found.where(answered) {
-		if nodes = append(nodes, cluster.Peer(f.node)); len(f.Notaries) > 0 && slices.Contains(voters, f.Replica) {
+		nodes = append(nodes, cluster.Peer(f.node))
+		if len(f.Notaries) > 0 && slices.Contains(voters, f.Replica) {
 			known = append(known, quorum.NotariesFromWire(f.Notaries))
 		}
 	}

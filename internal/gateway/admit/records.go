@@ -143,7 +143,8 @@ func (r *Records) takeLine() (omitted int, room bool) {
 	if time.Since(r.second) >= time.Second {
 		r.second, r.lines = time.Now(), 0
 	}
-	if r.lines++; r.lines > maxLinesPerSecond {
+	r.lines++
+	if r.lines > maxLinesPerSecond {
 		r.omitted++
 		return 0, false
 	}

@@ -95,11 +95,13 @@ func (p *Publish) confirmPiece(r *request, needsImplicit bool) (unread bool, err
 	}
 	if p.upload != nil && len(p.upload.Skipped()) > 0 {
 		asked := &pb.ListReferences{Changes: []*pb.Change{{Blocks: p.upload.Skipped()}}}
-		if unread, err = p.confirm(r, asked, names.IsName(p.to.Transaction)); err != nil {
+		unread, err = p.confirm(r, asked, names.IsName(p.to.Transaction))
+		if err != nil {
 			return false, err
 		}
 		if unread {
-			if p.unconfirmed, err = p.pl.asker.Present(p.ctx, p.ns, asked); err != nil {
+			p.unconfirmed, err = p.pl.asker.Present(p.ctx, p.ns, asked)
+			if err != nil {
 				return false, p.pl.namespaces.CheckSuccessor(p.ctx, p.ns, err)
 			}
 		}
@@ -124,7 +126,8 @@ func errSkipped() *errs.Error {
 // findDoubted marks the piece if it is the one for which its batch was not proposed.
 func (p *Publish) findDoubted(piece *pb.Commit) (err error) {
 	for _, asked := range p.verifiedRefs.references {
-		if _, piece.Unconfirmed, _, err = p.pl.asker.Few(p.ctx, p.ns, asked); piece.Unconfirmed != nil && asked.Changes[0].Change == nil {
+		_, piece.Unconfirmed, _, err = p.pl.asker.Few(p.ctx, p.ns, asked)
+		if piece.Unconfirmed != nil && asked.Changes[0].Change == nil {
 			piece.Unconfirmed = errSkipped()
 		}
 		if piece.Unconfirmed != nil || err != nil {
@@ -162,7 +165,8 @@ func (p *Publish) confirmSources(r *request, changes []*pb.Change) (unread bool,
 
 // confirm has the stores read some references. If they are many it waits for that only with `now`, and else leaves them to a commit's wait in the log.
 func (p *Publish) confirm(r *request, asked *pb.ListReferences, now bool) (unread bool, err error) {
-	if _, unread, err = p.confirmFew(asked); err == nil && unread && now {
+	_, unread, err = p.confirmFew(asked)
+	if err == nil && unread && now {
 		return false, p.confirmMany(r, asked)
 	}
 	return unread, err
@@ -171,7 +175,8 @@ func (p *Publish) confirm(r *request, asked *pb.ListReferences, now bool) (unrea
 // confirmFew confirms nothing if the references are many. It also returns their first page.
 func (p *Publish) confirmFew(asked *pb.ListReferences) (page *pb.References, many bool, err error) {
 	var verification packs.Verification
-	if page, p.unconfirmed, many, err = p.pl.asker.Into(&verification).Few(p.ctx, p.ns, asked); err == nil && !many {
+	page, p.unconfirmed, many, err = p.pl.asker.Into(&verification).Few(p.ctx, p.ns, asked)
+	if err == nil && !many {
 		p.verifiedRefs.add(asked, verification.Heard())
 	}
 	return page, many, p.pl.namespaces.CheckSuccessor(p.ctx, p.ns, err)
@@ -196,7 +201,8 @@ func (r *request) confirmTransaction(ctx context.Context, commit *pb.CommitTrans
 	for _, of := range parts {
 		asked := &pb.ListReferences{Of: of, Transaction: commit.Transaction, Request: r.id}
 		var page *pb.References
-		if page, commit.Unconfirmed, commit.Unread, err = r.pl.asker.Into(&verification).Few(ctx, r.ns, asked); commit.Unconfirmed != nil || commit.Unread || err != nil {
+		page, commit.Unconfirmed, commit.Unread, err = r.pl.asker.Into(&verification).Few(ctx, r.ns, asked)
+		if commit.Unconfirmed != nil || commit.Unread || err != nil {
 			return r.pl.namespaces.CheckSuccessor(ctx, r.ns, err)
 		}
 		if of == pb.ListReferences_OF_TRANSACTION {

@@ -74,7 +74,8 @@ func (d *departure) consider() {
 // leave proposes the entries whose packs are stored.
 func (d *departure) leave() {
 	first, next := !d.apart, time.Duration(0)
-	if d.apart = true; d.timeout != nil {
+	d.apart = true
+	if d.timeout != nil {
 		d.timeout.Stop()
 	}
 	if first {

@@ -139,7 +139,8 @@ func (e *entry) propose(pl *Pipeline, ended func()) {
 	pl.meta.Start(e.ns, command, evidence, func(result *pb.Result, doubt route.Doubt, err error) {
 		pl.noteSince(stages.WriteLog, began, len(e.members))
 		answered(result)
-		if ended(); evidence.Failed() {
+		ended()
+		if evidence.Failed() {
 			err = nil // That may be one member's source, and the others still have their bytes. Each goes on by itself.
 			for _, m := range e.members {
 				m.doubted = true
@@ -154,7 +155,8 @@ func (e *entry) reply(result *pb.Result, doubt route.Doubt, err error) {
 	untried := e.members
 	for version, other := range namespace.ResultsOf(result) {
 		m := untried[0]
-		if m.result, untried = other, untried[1:]; other == nil {
+		m.result, untried = other, untried[1:]
+		if other == nil {
 			m.result, m.success.Outcome, m.outcome.Version, m.outcome.LoggedMs = &m.success, &m.outcome, version, result.LoggedMs
 		}
 	}

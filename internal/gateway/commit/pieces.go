@@ -74,14 +74,17 @@ func (p *Publish) commitAsImplicit(last *pb.Commit, r *request, options *varvepb
 
 func (p *Publish) stage(piece *pb.Commit) (err error) {
 	if p.implicit == nil {
-		if p.implicit, err = p.pl.namespaces.Hold(p.ctx, p.ns, pb.Transaction_KIND_IMPLICIT, ""); err != nil {
+		p.implicit, err = p.pl.namespaces.Hold(p.ctx, p.ns, pb.Transaction_KIND_IMPLICIT, "")
+		if err != nil {
 			return err
 		}
 	}
-	if piece.Transaction, piece.CopiesHead = p.implicit.Ref, nil; slices.ContainsFunc(piece.Changes, namespace.CopiesInPlace) {
+	piece.Transaction, piece.CopiesHead = p.implicit.Ref, nil
+	if slices.ContainsFunc(piece.Changes, namespace.CopiesInPlace) {
 		piece.CopiesHead = new(uint64) // An implicit transaction knows when the stores were asked.
 	}
-	if err = p.sendOwn(piece); errs.Is(err, errs.NotFound) && !errs.From(err, "").StaleRequest {
+	err = p.sendOwn(piece)
+	if errs.Is(err, errs.NotFound) && !errs.From(err, "").StaleRequest {
 		return errs.New(errs.Unavailable, "the commit's pieces were let go before it was complete; nothing was applied")
 	}
 	return err
@@ -95,7 +98,8 @@ func (p *Publish) sendPacksAhead(piece *pb.Commit) error {
 		if err := p.sendOwn(ahead); err != nil {
 			return err
 		}
-		if piece.Packs = piece.Packs[packsPerPiece:]; p.implicit == nil && !p.staging() {
+		piece.Packs = piece.Packs[packsPerPiece:]
+		if p.implicit == nil && !p.staging() {
 			p.ahead = append(p.ahead, ahead.Packs...)
 			p.verifiedRefs.join(verifiedRefs{heard: p.heard})
 		}
@@ -119,7 +123,8 @@ func isEarly(err error) bool { return errs.Is(err, errs.Invalid) && errs.From(er
 
 func (p *Publish) sendOnClock(piece *pb.Commit) (err error) {
 	if p.clock == nil {
-		if p.clock, err = p.pl.readClock(p.ctx, p.ns); err != nil {
+		p.clock, err = p.pl.readClock(p.ctx, p.ns)
+		if err != nil {
 			return err
 		}
 	}

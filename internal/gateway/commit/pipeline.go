@@ -182,8 +182,10 @@ func (pl *Pipeline) Begin(ctx context.Context, to Destination, mostBytes int64) 
 		p = new(Publish)
 	}
 	p.pl, p.ctx, p.uploading, p.ns, p.ticket, p.to, p.mostBytes, p.leave = pl, ctx, ctx, ns, ticket, to, mostBytes, func() {}
-	if p.changes = p.room.list[:0]; to.Transaction != "" {
-		if p.branchID, err = pl.namespaces.BranchMeant(ctx, ns, to.Transaction, mostBytes); err != nil {
+	p.changes = p.room.list[:0]
+	if to.Transaction != "" {
+		p.branchID, err = pl.namespaces.BranchMeant(ctx, ns, to.Transaction, mostBytes)
+		if err != nil {
 			return nil, err
 		}
 		// No more bytes are taken for a transaction that has ended.
@@ -209,7 +211,8 @@ func (p *Publish) Add(change *varvepb.Change, content upload.Content) error {
 	}
 	if put := change.GetPut(); len(put.GetS3Headers()) > 0 {
 		var err error
-		if added.Object, err = objectWith(change.Path, put.S3Headers); err != nil {
+		added.Object, err = objectWith(change.Path, put.S3Headers)
+		if err != nil {
 			return err
 		}
 		put.S3Headers = nil
@@ -275,10 +278,12 @@ func (p *Publish) Commit(options *varvepb.CommitOptions) (*varvepb.Outcome, erro
 	p.pl.noteSince(stages.WriteAdmit, w.Began, 1)
 	outcome, err := p.commit(options, &w)
 	err = p.repeat.explain(err)
-	if turn.End(err); err != nil && errs.From(err, "").InProgress {
+	turn.End(err)
+	if err != nil && errs.From(err, "").InProgress {
 		p.readings = nil // They are left for the next attempt.
 	}
-	if err = p.pl.records.NoteWrite(p.ctx, w, outcome, err); err == nil {
+	err = p.pl.records.NoteWrite(p.ctx, w, outcome, err)
+	if err == nil {
 		p.tellWritten(outcome)
 	}
 	return outcome, err
@@ -292,7 +297,8 @@ func (p *Publish) commit(options *varvepb.CommitOptions, w *admit.Write) (*varve
 	if err := r.begin(p.ctx, p.pl, p.ns, options.GetRequestId()); err != nil {
 		return nil, err
 	}
-	if r.writeName = options.GetWriteName(); len(r.writeName) != 0 && len(r.writeName) != requests.NonceBytes {
+	r.writeName = options.GetWriteName()
+	if len(r.writeName) != 0 && len(r.writeName) != requests.NonceBytes {
 		return nil, errs.New(errs.Invalid, "a write's name needs %d bytes", requests.NonceBytes)
 	}
 	w.ID, options = r.id, logIn(&p.room.options, p.ticket.Flow.Key, options)
@@ -315,7 +321,8 @@ func (p *Publish) commit(options *varvepb.CommitOptions, w *admit.Write) (*varve
 func (p *Publish) commitConfirmed(r *request, options *varvepb.CommitOptions, needsImplicit bool) (*varvepb.Outcome, error) {
 	piece := p.describePiece(&p.room.piece)
 	piece.Call, piece.Attempt, piece.Awaited = p.to.Call, p.to.Attempt, p.to.Transaction != ""
-	if p.gathered = !needsImplicit && p.small(); !p.gathered {
+	p.gathered = !needsImplicit && p.small()
+	if !p.gathered {
 		if !needsImplicit && p.smallButForItsBlocks() {
 			time.Sleep(p.pl.batches.untilNextBatch())
 		}
@@ -327,7 +334,8 @@ func (p *Publish) commitConfirmed(r *request, options *varvepb.CommitOptions, ne
 		return p.commitAsImplicit(piece, r, options)
 	}
 	piece.Options, piece.CopiesHead, piece.CopiesWritten = options, p.asked.copiesHead, p.asked.copiesWritten
-	if piece.Unconfirmed = cmp.Or(piece.Unconfirmed, p.unresolved); p.gathered && p.upload == nil {
+	piece.Unconfirmed = cmp.Or(piece.Unconfirmed, p.unresolved)
+	if p.gathered && p.upload == nil {
 		p.triesLeft = maxTriedAgain
 	}
 	result, err := p.send(piece, r)
@@ -437,7 +445,8 @@ func (p *Publish) attempt(piece *pb.Commit, r *request, rewrites int) (*pb.Resul
 // shareEntry has the next batch store the piece's bytes and propose it.
 func (p *Publish) shareEntry(piece *pb.Commit, r *request) (*pb.Result, error) {
 	m := &p.room.member
-	if m.ns, m.piece, m.verifiedRefs = p.ns, piece, p.verifiedRefs; p.upload != nil && p.upload.GatheredBytes() > 0 {
+	m.ns, m.piece, m.verifiedRefs = p.ns, piece, p.verifiedRefs
+	if p.upload != nil && p.upload.GatheredBytes() > 0 {
 		m.upload = p.upload
 	}
 	p.pl.batches.commit(m, r.id)
@@ -460,7 +469,8 @@ func (p *Publish) remedy(piece *pb.Commit, r *request, result *pb.Result, rewrit
 		return false, nil
 	}
 	// It may have met its neighbours' trouble, such as a shared pack that the gate has turned away.
-	if again = p.gathered; again {
+	again = p.gathered
+	if again {
 		if err := p.storeRest(piece); err != nil {
 			return false, err
 		}
@@ -530,7 +540,8 @@ func (p *Publish) Close() {
 // Release is Close for a caller that is done with the outcome too, and has given Stalled to nobody. If the publish has got no further
 // than its batch, nothing else can still point to it, and its memory serves another.
 func (p *Publish) Release() {
-	if p.Close(); !p.gathered {
+	p.Close()
+	if !p.gathered {
 		return
 	}
 	if p.upload != nil {

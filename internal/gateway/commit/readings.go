@@ -125,7 +125,8 @@ func (p *Publish) joinReading(request *request, asked *pb.ListReferences) (*read
 	r.expiry, all.open[key] = time.AfterFunc(readingLife, func() { all.end(r) }), r
 	go func() {
 		defer close(r.done)
-		if r.unconfirmed, r.err = asker.Sound(ctx, request.ns, r.references); ctx.Err() != nil {
+		r.unconfirmed, r.err = asker.Sound(ctx, request.ns, r.references)
+		if ctx.Err() != nil {
 			r.err = errGivenUp()
 		}
 	}()
@@ -139,7 +140,8 @@ func errGivenUp() error {
 func (all *readings) end(r *reading) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	if r.cancel(); all.open[r.key] == r {
+	r.cancel()
+	if all.open[r.key] == r {
 		delete(all.open, r.key)
 		releaseAll(r.holds)
 	}

@@ -66,7 +66,8 @@ func (pl *Pipeline) newRequest(ctx context.Context, ns *clusterpb.Namespace, id 
 
 // begin checks the ID that a request came with, or makes one up.
 func (r *request) begin(ctx context.Context, pl *Pipeline, ns *clusterpb.Namespace, id *varvepb.RequestId) error {
-	switch *r = (request{pl: pl, ns: ns, id: id, askable: id != nil}); {
+	*r = (request{pl: pl, ns: ns, id: id, askable: id != nil})
+	switch {
 	case id == nil:
 		clock, err := pl.readClock(ctx, ns)
 		r.id = clock.mint()
@@ -154,7 +155,8 @@ func logged(ctx context.Context, given *varvepb.CommitOptions) *varvepb.CommitOp
 }
 
 func logIn(options *varvepb.CommitOptions, committer string, given *varvepb.CommitOptions) *varvepb.CommitOptions {
-	if options.Committer = committer; given != nil {
+	options.Committer = committer
+	if given != nil {
 		options.Message, options.IdempotencyKey, options.IfHead, options.Author = given.Message, given.IdempotencyKey, given.IfHead, given.Author
 		options.KeyDigest = given.KeyDigest
 	}

@@ -40,7 +40,8 @@ func isRestore(c *pb.Change) bool { return c.Change.GetRestore() != nil }
 // sources wait for the one after. Else each try would be as likely to fail as the last, and most likely in a cluster that is slow.
 func (p *Publish) verifyAgain(piece *pb.Commit, r *request, sources *pb.SourceRanges) (err error) {
 	unread := false
-	if p.triesLeft--; p.pl.packs.RangesRead(p.ns.Id, sources.GetPacks(), sources.GetRanges()) {
+	p.triesLeft--
+	if p.pl.packs.RangesRead(p.ns.Id, sources.GetPacks(), sources.GetRanges()) {
 		p.asked.copiesHead = &sources.Head
 	} else {
 		p.verifiedRefs = verifiedRefs{}
@@ -51,7 +52,8 @@ func (p *Publish) verifyAgain(piece *pb.Commit, r *request, sources *pb.SourceRa
 	} else {
 		piece.CopiesHead, piece.Unconfirmed = p.asked.copiesHead, p.unconfirmed
 	}
-	if piece.Freezes = p.triesLeft > 0; p.pl.askedAgain != nil {
+	piece.Freezes = p.triesLeft > 0
+	if p.pl.askedAgain != nil {
 		p.pl.askedAgain()
 	}
 	return err
@@ -164,7 +166,8 @@ func (p *Publish) confirmBy(deadline time.Time, few, many *pb.ListReferences) er
 	}
 	ctx, cancel := context.WithDeadline(p.ctx, deadline)
 	defer cancel()
-	if p.unconfirmed, err = p.pl.asker.Sound(ctx, p.ns, many); ctx.Err() != nil {
+	p.unconfirmed, err = p.pl.asker.Sound(ctx, p.ns, many)
+	if ctx.Err() != nil {
 		p.unconfirmed, err = errOutrun(), p.ctx.Err()
 	}
 	return p.pl.namespaces.CheckSuccessor(p.ctx, p.ns, err)

@@ -29,7 +29,8 @@ func (p *Publish) resolveSource(added *pb.Change, ref *string) error {
 		}
 		p.lastSource.given, p.lastSource.logged = given, *ref
 	}
-	if *ref = p.lastSource.logged; *ref != p.lastSource.given && names.IsMoving(p.lastSource.given) {
+	*ref = p.lastSource.logged
+	if *ref != p.lastSource.given && names.IsMoving(p.lastSource.given) {
 		added.DatedRef = p.lastSource.given
 	}
 	return nil
@@ -69,7 +70,8 @@ func (p *Publish) fixSource(ref *string) error {
 		}
 		from.movedOn = from.movedOn || movedOn
 	}
-	if from.several = from.several || given != from.firstRef; from.several && from.movedOn {
+	from.several = from.several || given != from.firstRef
+	if from.several && from.movedOn {
 		return errs.New(errs.Unavailable, "a version that %s or %s named expired before it could be held, so they would not count from the same one", from.firstRef, given)
 	}
 	if held := p.sourceHolds[given]; held != nil {
@@ -82,7 +84,8 @@ func (p *Publish) fixSource(ref *string) error {
 // which may have an earlier answer to the request. Any other failure ends the attempt, since the version could expire without a hold.
 func (p *Publish) holdSource(given, fixed string) (movedOn bool, _ error) {
 	held, err := p.pl.namespaces.Hold(p.ctx, p.ns, pb.Transaction_KIND_READ_ONLY, fixed)
-	if movedOn = errs.Is(err, errs.NotFound); movedOn {
+	movedOn = errs.Is(err, errs.NotFound)
+	if movedOn {
 		held, err = p.pl.namespaces.Hold(p.ctx, p.ns, pb.Transaction_KIND_READ_ONLY, given)
 	}
 	switch {

@@ -61,7 +61,8 @@ func (pl *Pipeline) AbortTransaction(ctx context.Context, r *varvepb.Transaction
 	}
 	ns, err := pl.namespaces.Lookup(ctx, r.Namespace)
 	command := bind.AbortCommand(r.Transaction)
-	if command.GetAbort().ByClient = names.IsImplicit(r.Transaction); !command.GetAbort().ByClient {
+	command.GetAbort().ByClient = names.IsImplicit(r.Transaction)
+	if !command.GetAbort().ByClient {
 		err = cmp.Or(err, checkRef(r.Transaction))
 	}
 	if err != nil {
@@ -95,7 +96,8 @@ func checkRef(ref string) error {
 // RenewTransaction uses a transaction without doing anything.
 func (pl *Pipeline) RenewTransaction(ctx context.Context, r *varvepb.TransactionRequest) (*varvepb.Transaction, error) {
 	ns, err := pl.namespaces.Lookup(ctx, r.Namespace)
-	if err = cmp.Or(err, checkRef(r.Transaction)); err != nil {
+	err = cmp.Or(err, checkRef(r.Transaction))
+	if err != nil {
 		return nil, err
 	}
 	lease, err := pl.namespaces.Renew(ctx, ns, r.Transaction)

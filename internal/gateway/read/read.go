@@ -160,7 +160,8 @@ func (rd *Reader) Open(ctx context.Context, a Address) (*Download, error) {
 	if err != nil || d.whole != nil {
 		return d, err
 	}
-	if d.atOnce = d.takeRoomForAll(); d.atOnce {
+	d.atOnce = d.takeRoomForAll()
+	if d.atOnce {
 		return d, nil
 	}
 	if names.IsTransaction(a.Ref) {

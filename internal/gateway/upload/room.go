@@ -29,7 +29,8 @@ func (u *Upload) takeMemory() (err error) {
 	bytes := int(min(int64(u.gatherBytes()+u.largeBytes()), u.leftBytes+1))
 	copied := min(bytes, SmallBytes)
 	weight := int64(bytes + block.CodedBytes(u.scheme(copied), copied) + uploadOverheadBytes)
-	if u.newcomer = !u.small && u.up.Spool != nil && u.up.Limits.LargeUploads.Shuts(u.flow, weight); u.newcomer {
+	u.newcomer = !u.small && u.up.Spool != nil && u.up.Limits.LargeUploads.Shuts(u.flow, weight)
+	if u.newcomer {
 		bytes = u.gatherBytes() + u.largeBytes()
 		weight = int64(bytes + uploadOverheadBytes)
 	}
@@ -81,7 +82,8 @@ func (u *Upload) takeBudget() error {
 	if u.mayShareLease() {
 		err := u.takeFromLease(u.leftBytes)
 		// Only a lease of its own draws on what a transaction has reserved, or is told that it is the youngest.
-		if u.sized = err == nil; u.to.Transaction == "" || !lacksRoom(err) {
+		u.sized = err == nil
+		if u.to.Transaction == "" || !lacksRoom(err) {
 			return u.up.countStaging(err)
 		}
 	}

@@ -32,7 +32,8 @@ func (m *Map) AfterChanges(command *clusterpb.ChangeReplicas) *clusterpb.Delta {
 			continue
 		}
 		replicaSet = replicaSet.CloneVT()
-		if replicaSet.Epoch = delta.Epoch; !m.changeReplica(replicaSet, change) {
+		replicaSet.Epoch = delta.Epoch
+		if !m.changeReplica(replicaSet, change) {
 			continue
 		}
 		changed[change.Group] = true

@@ -67,7 +67,8 @@ func (m *Machine) createNamespace(batch *tables.Batch, create *clusterpb.CreateN
 		Id: create.Id, Name: create.Name, FirstSettings: create.Settings, Founders: founders, Replicas: founders, ReplicaSet: replicaSet,
 		Origin: max(freed.Origin, era.Start(m.state.Era())), RestsUntil: freed.RestsUntil,
 	}
-	if ns.MirrorOf = create.MirrorOf; ns.MirrorOf != 0 {
+	ns.MirrorOf = create.MirrorOf
+	if ns.MirrorOf != 0 {
 		ns.Origin = create.Origin
 	}
 	if m.state.level >= level.Two {

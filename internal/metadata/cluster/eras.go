@@ -115,7 +115,8 @@ func relist(replicaSet *clusterpb.ReplicaSet, voters []uint64) bool {
 	generation := replicaSet.Generation
 	for _, voter := range voters {
 		id := consensus.ReplicaID(voter)
-		if generation = max(generation, id.Generation()); id.Generation() < replicaSet.EraGeneration {
+		generation = max(generation, id.Generation())
+		if id.Generation() < replicaSet.EraGeneration {
 			return false
 		}
 		if listed := ReplicaOf(replicaSet, id); listed == nil || listed.Stage == Learner {

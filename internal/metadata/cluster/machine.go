@@ -195,7 +195,8 @@ func (m *Machine) change(batch *tables.Batch, delta *clusterpb.Delta) {
 	}
 	for _, node := range delta.Nodes {
 		old := m.state.Node(node.Id)
-		if node.Epoch, node.FateEpoch = delta.Epoch, delta.Epoch; old != nil && sameFate(old, node) {
+		node.Epoch, node.FateEpoch = delta.Epoch, delta.Epoch
+		if old != nil && sameFate(old, node) {
 			node.FateEpoch = FateEpoch(old)
 		}
 	}

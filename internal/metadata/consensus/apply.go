@@ -67,9 +67,11 @@ func (a *appliers) endBatch(loop chan struct{}) (waiting bool) {
 	const maxUnheard = 4 * time.Millisecond
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	switch a.working--; {
+	a.working--
+	switch {
 	case a.working+len(a.queue) == 0:
-		if signal(loop); a.unheard.Swap(false) {
+		signal(loop)
+		if a.unheard.Swap(false) {
 			a.reminder.Stop()
 		}
 	case !a.unheard.Swap(true):
@@ -83,7 +85,8 @@ func (a *appliers) next(previous *replica, spare []*raftpb.Message) (r *replica,
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if previous != nil {
-		if previous.scheduled = len(previous.toApply) > 0; previous.scheduled {
+		previous.scheduled = len(previous.toApply) > 0
+		if previous.scheduled {
 			a.queue = append(a.queue, previous)
 		}
 	}
@@ -115,7 +118,8 @@ func (h *Host) applyLoop() {
 		took := time.Since(began)
 		h.unflushedWork.Add(int64(took))
 		waiting := h.appliers.endBatch(h.inbox.wake)
-		if unaided += took; !waiting {
+		unaided += took
+		if !waiting {
 			unaided = 0
 		} else if unaided > maxUnaided {
 			unaided = 0
@@ -171,7 +175,8 @@ func (r *replica) apply(work []*raftpb.Message) {
 // run applies entries in as many batches as their writes need.
 func (r *replica) run(o *outcome) {
 	for o != nil {
-		if o = r.runBatch(o); o != nil {
+		o = r.runBatch(o)
+		if o != nil {
 			signal(r.host.inbox.wake)
 		}
 	}
@@ -187,7 +192,8 @@ func (r *replica) runBatch(o *outcome) (rest *outcome) {
 		r.host.inbox.post(func() { r.stop(r.refusal(err)) })
 		return nil
 	}
-	if r.rows = o.rows; o.entries[len(o.entries)-1].GetType() == entryCheckpoint {
+	r.rows = o.rows
+	if o.entries[len(o.entries)-1].GetType() == entryCheckpoint {
 		r.checkpoint(o.rows)
 	}
 	r.applied.Store(o.rows.Index)
@@ -267,7 +273,8 @@ func (r *replica) finishBatch(o *outcome) {
 	if r.leads() && (len(o.changes) > 0 || o.named || r.seen.Term != term) {
 		r.host.config.Directory.Leads(r.group)
 	}
-	if r.deliver(o.responses); len(o.responses) > 0 {
+	r.deliver(o.responses)
+	if len(o.responses) > 0 {
 		r.settled.Store(o.rows.Index)
 	}
 	r.noteSums(o)

@@ -49,7 +49,8 @@ func (r *replica) countElections(previousTerm uint64) {
 		if r.role == raft.StateCandidate {
 			r.stoodTerm, r.ticksForVotes = r.term, 0
 		}
-		if r.leaderlessTerms++; r.leaderlessTerms == 1 {
+		r.leaderlessTerms++
+		if r.leaderlessTerms == 1 {
 			r.firstTermAt = r.host.loop.ticks
 		}
 	}

@@ -53,7 +53,8 @@ func (b *beat) length() time.Duration {
 func (b *beat) timeout(now time.Time, sender senders) time.Duration {
 	const busyLoad, restOfWrite = 16, 200 * time.Microsecond
 	wait := b.length() - now.Sub(b.last)
-	switch b.senders[0] |= sender; {
+	b.senders[0] |= sender
+	switch {
 	case sender == 0 && now.Before(b.halfway):
 		return min(wait, b.halfway.Sub(now))
 	case sender == 0:
@@ -74,7 +75,8 @@ func (in *inbox) postOnBeat(work task, sender senders, alone bool) bool {
 		return false
 	}
 	b := &in.beat
-	if b.waiting = append(b.waiting, work); len(b.waiting) > 1 && b.senders[0]&sender == sender {
+	b.waiting = append(b.waiting, work)
+	if len(b.waiting) > 1 && b.senders[0]&sender == sender {
 		return true
 	}
 	now := time.Now()
@@ -100,7 +102,8 @@ func (in *inbox) strike() {
 
 // takeInto moves the requests to the head of a turn's work.
 func (b *beat) takeInto(work []task) []task {
-	if b.due = false; len(b.waiting) > 0 {
+	b.due = false
+	if len(b.waiting) > 0 {
 		b.last, b.lastSize = time.Now(), len(b.waiting)
 		b.load = max(b.lastSize, b.load*3/4)
 		b.planNext()
@@ -117,7 +120,8 @@ func (b *beat) takeInto(work []task) []task {
 
 // planNext follows a beat.
 func (b *beat) planNext() {
-	switch b.between++; {
+	b.between++
+	switch {
 	case b.senders[0] != 0:
 		b.halfway, b.between = b.last.Add(b.shortest*3/2), 0
 	case b.between == 1 && b.senders[1] != 0:

@@ -139,7 +139,8 @@ func (r *replica) compare(ctx context.Context, mine digest) {
 	ctx, cancel := context.WithTimeout(ctx, max(h.config.CompareEvery, leastCompareWait))
 	defer cancel()
 	for pause := h.config.Tick; r.stopped() == nil; pause = min(2*pause, maxComparePause) {
-		if r.ask(ctx, mine, p); p.pending == 0 {
+		r.ask(ctx, mine, p)
+		if p.pending == 0 {
 			r.digests.awaited.CompareAndSwap(mine.index, 0)
 		}
 		if !differs && p.count(mine.sum) < len(p.sums) {
@@ -160,7 +161,8 @@ func (r *replica) compare(ctx context.Context, mine digest) {
 			}
 			h.integrity.agreements.Add(1)
 			r.digests.noteCompared(mine.index)
-			if r.awaitSlower(ctx, mine, p); proven {
+			r.awaitSlower(ctx, mine, p)
+			if proven {
 				r.followDissent(ctx, mine, p.doubted(mine.sum))
 			}
 			return
@@ -206,7 +208,8 @@ func (p *poll) String() string {
 func (r *replica) setDisputed(checkpoint uint64, disputed bool) {
 	h, d := r.host, &r.digests
 	r.applying.Lock()
-	if d.judged = max(d.judged, checkpoint); r.stopped() != nil || checkpoint < d.judged || d.disputed.Load() == disputed {
+	d.judged = max(d.judged, checkpoint)
+	if r.stopped() != nil || checkpoint < d.judged || d.disputed.Load() == disputed {
 		r.applying.Unlock()
 		return
 	}
@@ -222,7 +225,8 @@ func (r *replica) setDisputed(checkpoint uint64, disputed bool) {
 	d.turns++
 	turn := d.turns
 	// Only now, so that a stop which follows flushes the row.
-	if d.disputed.Store(disputed); disputed {
+	d.disputed.Store(disputed)
+	if disputed {
 		h.inbox.post(func() { r.do(r.cancelSnapshots) })
 	}
 	r.applying.Unlock()
@@ -279,7 +283,8 @@ func (h *Host) checkpointLoop() {
 				at = time.Now().Add(rand.N(period))
 			}
 			if time.Now().After(at) {
-				if at = time.Now().Add(period); r.needsCheckpoint() {
+				at = time.Now().Add(period)
+				if r.needsCheckpoint() {
 					// If it is refused, it is still needed at the next turn.
 					h.submit(r.group, &proposal{kind: entryCheckpoint, done: func(any, error) {}})
 				}

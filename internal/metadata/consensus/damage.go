@@ -77,7 +77,8 @@ func (h *Host) Soundness() Soundness {
 }
 
 func (in *integrity) init(blank bool) {
-	if in.blank.Store(blank); blank {
+	in.blank.Store(blank)
+	if blank {
 		in.damagedFiles.Add(1)
 	}
 	in.hashes, in.reports = make(chan struct{}, maxHashes), make(chan tables.Damage, maxWaitingDamage)
@@ -183,7 +184,8 @@ func (h *Host) scrubLoop() {
 		if err != nil && h.stopped() == nil {
 			h.config.Log.Warn("the log and the tables could not be scrubbed", "error", err)
 		}
-		if pause = period; errors.Is(err, syscall.EIO) {
+		pause = period
+		if errors.Is(err, syscall.EIO) {
 			pause = min(period, readTimeout)
 		}
 		h.integrity.scrubs.Add(1)

@@ -106,7 +106,8 @@ func (h *Host) openLog(paired bool) (err error) {
 		} else if empty {
 			return errs.New(errs.Damaged, "%s has tables, but their Raft log is gone; is its volume mounted?", c.Dir)
 		}
-		if config.Reached, err = h.readEnd(); err != nil {
+		config.Reached, err = h.readEnd()
+		if err != nil {
 			return err
 		}
 	}
@@ -125,7 +126,8 @@ func (h *Host) readEnd() (end raftlog.Position, err error) {
 		return beginning, ignoreMissing(err)
 	}
 	b, err := io.ReadAll(io.LimitReader(f, endBytes))
-	if err = errors.Join(err, f.Close()); err != nil {
+	err = errors.Join(err, f.Close())
+	if err != nil {
 		return beginning, err
 	}
 	if len(b) < endBytes || binary.LittleEndian.Uint32(b[17:]) != checksum(b[:17]) || b[0] != endFormat {
@@ -166,10 +168,12 @@ func (h *Host) writeEnd() error {
 	if err != nil {
 		return err
 	}
-	if _, err = f.WriteAt(b, 0); err == nil {
+	_, err = f.WriteAt(b, 0)
+	if err == nil {
 		err = f.SyncData()
 	}
-	if err = errors.Join(err, f.Close()); err == nil && h.noted.at == (raftlog.Position{}) {
+	err = errors.Join(err, f.Close())
+	if err == nil && h.noted.at == (raftlog.Position{}) {
 		err = syncDir(c.FS, c.FS.PathDir(c.Dir))
 	}
 	if err == nil {

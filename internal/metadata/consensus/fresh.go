@@ -118,7 +118,8 @@ func (r *replica) hearRound(m *consensuspb.Message, start uint64) {
 
 // echo answers a leader's round. Raft hears of it only if that leader or its term is news, or is out of date.
 func (r *replica) echo(m *consensuspb.Message) {
-	if r.drainIfStepped(); m.Term != r.term || ReplicaID(m.From) != r.leader {
+	r.drainIfStepped()
+	if m.Term != r.term || ReplicaID(m.From) != r.leader {
 		r.step(r.host.loop.raftMessage(&consensuspb.Message{Type: m.Type, From: m.From, To: m.To, Term: m.Term}))
 		r.drain()
 	}

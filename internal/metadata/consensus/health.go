@@ -63,7 +63,8 @@ type wait struct {
 }
 
 func (w *wait) begin(now uint64) {
-	if w.outstanding++; w.outstanding == 1 {
+	w.outstanding++
+	if w.outstanding == 1 {
 		w.since = now
 	}
 }

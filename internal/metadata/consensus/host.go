@@ -148,7 +148,8 @@ func (h *Host) Close() (err error) {
 		if sound && !h.db.Full() {
 			h.flushForNextStart()
 		}
-		if err = h.closeDisk(); sound {
+		err = h.closeDisk()
+		if sound {
 			err = errors.Join(err, h.writeEnd())
 		}
 	})
@@ -159,7 +160,8 @@ func (h *Host) Close() (err error) {
 func (h *Host) Stop() {
 	h.stopping.Do(func() {
 		h.stoppedSound = h.ctx.Err() == nil
-		if h.cancel(errs.New(errs.Unavailable, "this node is shutting down")); h.log != nil {
+		h.cancel(errs.New(errs.Unavailable, "this node is shutting down"))
+		if h.log != nil {
 			h.log.StopWaiting()
 		}
 		if h.db != nil {
@@ -303,7 +305,8 @@ func (h *Host) Status(group uint64) (Status, bool) {
 	status.Applied, status.Fed = r.applied.Load(), r.fed.Load()
 	status.Disputed, status.InDoubt = r.digests.saved.Load(), r.digests.disputed.Load()
 	status.Origin, status.LacksCommits = ReplicaID(r.origin()), r.lacksNoted.Load()
-	if status.Stopped = cmp.Or(r.stopped(), h.stopped()); status.Stopped != nil {
+	status.Stopped = cmp.Or(r.stopped(), h.stopped())
+	if status.Stopped != nil {
 		status.Leader, status.CaughtUp = 0, nil
 	}
 	return status, true

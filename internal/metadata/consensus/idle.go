@@ -111,7 +111,8 @@ func (r *replica) isMajority(test func(ReplicaID) bool) bool {
 		if id == r.seen.Outgoing {
 			continue
 		}
-		if votes++; passes(id) && (id != r.seen.Incoming || passes(r.seen.Outgoing)) {
+		votes++
+		if passes(id) && (id != r.seen.Incoming || passes(r.seen.Outgoing)) {
 			count++
 		}
 	}
@@ -151,7 +152,8 @@ func (r *replica) wake() {
 // rouse wakes the replica for a reason that its leader does not know of.
 func (r *replica) rouse() {
 	if r.idle {
-		if r.wake(); !r.leads() {
+		r.wake()
+		if !r.leads() {
 			r.nudge()
 		}
 	}
@@ -180,7 +182,8 @@ func (r *replica) tick(now time.Time) {
 	r.tickChecks(now)
 	r.reads.expire(now)
 	r.tickOutage()
-	if r.tickStanding(); r.barred.Load() {
+	r.tickStanding()
+	if r.barred.Load() {
 		return
 	}
 	r.tickBacking()
@@ -198,7 +201,8 @@ func (r *replica) tick(now time.Time) {
 func (r *replica) tickFollower() {
 	r.campaignIfEager()
 	r.eagerTicks = max(r.eagerTicks-1, 0)
-	if r.silentTicks++; r.silentTicks == electionTicks && r.leader != 0 {
+	r.silentTicks++
+	if r.silentTicks == electionTicks && r.leader != 0 {
 		r.host.Suspect(r.leader.Peer().Node) // Its idle groups would else elect only once a request had waited for it in vain.
 	}
 	member := slices.Contains(r.seen.Voters, uint64(r.id)) || slices.Contains(r.seen.Learners, uint64(r.id))
@@ -226,7 +230,8 @@ func (r *replica) tickLeader() {
 		r.quietTicks = 0
 		return
 	}
-	if r.quietTicks++; r.quietTicks == lullTicks {
+	r.quietTicks++
+	if r.quietTicks == lullTicks {
 		for _, f := range r.followers {
 			f.idle = false
 		}
@@ -301,7 +306,8 @@ type lap struct {
 
 // tick reports whether the last lap, and this one so far, took less than an election does.
 func (l *lap) tick(match, commit uint64) bool {
-	if l.ticks++; match >= l.goal {
+	l.ticks++
+	if match >= l.goal {
 		*l = lap{goal: commit, quick: l.goal > 0 && l.ticks <= electionTicks}
 	}
 	return l.quick && l.ticks <= electionTicks

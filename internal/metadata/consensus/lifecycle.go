@@ -249,7 +249,8 @@ func (h *Host) reconcile(group uint64) (*consensuspb.Applied, error) {
 	if err == nil && applied.Index == 0 && len(state.Seed) > 0 {
 		applied, err = h.plant(group, state.Seed)
 	}
-	if applied.Replica = state.Replica; state.Condemned != "" {
+	applied.Replica = state.Replica
+	if state.Condemned != "" {
 		err = errors.New(state.Condemned)
 	}
 	if err != nil {

@@ -124,7 +124,8 @@ func (l *loop) run() {
 		spare = work
 		l.suspect(suspects)
 		// Messages come first, so that a loop that was held up does not mistake its own delay for silence.
-		if l.advance(); tick {
+		l.advance()
+		if tick {
 			l.tick()
 			l.advance()
 		}

@@ -75,7 +75,8 @@ func (r *replica) inOutage() bool { return r.outage.ticks >= outageTicks }
 
 func (r *replica) tickOutage() {
 	o := &r.outage
-	if o.ticks++; o.applied != r.seen.Index || !r.decidesNothing() {
+	o.ticks++
+	if o.applied != r.seen.Index || !r.decidesNothing() {
 		o.ticks, o.applied = 0, r.seen.Index
 	}
 	if c := &r.host.config; c.Outage != nil && (r.inOutage() || o.told && o.ticks > 0) {

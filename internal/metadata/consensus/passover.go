@@ -91,7 +91,8 @@ func (r *replica) notariesConfirm(witnesses []ReplicaID) (confirmed bool, awaite
 		return true, nil
 	}
 	// The notes may only be newer than the answers, which are asked for again.
-	if awaited = slices.DeleteFunc(slices.Clone(witnesses), r.speaks); len(awaited) == 0 {
+	awaited = slices.DeleteFunc(slices.Clone(witnesses), r.speaks)
+	if len(awaited) == 0 {
 		q.aheadSince = cmp.Or(q.aheadSince, now)
 		q.aheadTicks = now - q.aheadSince
 	}

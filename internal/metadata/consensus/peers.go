@@ -70,7 +70,8 @@ func (l *loop) tickPeers() {
 	for _, p := range l.peers {
 		p.controlBytes = 0
 		was := p.suspect
-		if p.suspect = net.Suspect(p.to.Node); p.suspect && !was {
+		p.suspect = net.Suspect(p.to.Node)
+		if p.suspect && !was {
 			suspects[p.to.Node] = struct{}{}
 		}
 		if len(p.awaitedBy) > 0 && l.ticks%electionTicks == 0 {
@@ -126,7 +127,8 @@ func (l *loop) enqueue(m *consensuspb.Message, f *follower) {
 		if f.repeats(m.Index, bytes, l.ticks) {
 			return
 		}
-		if m.Announcement = l.host.config.Beat > 0 && f.announces(m); m.Announcement && m.Commit == f.toldCommit {
+		m.Announcement = l.host.config.Beat > 0 && f.announces(m)
+		if m.Announcement && m.Commit == f.toldCommit {
 			return
 		}
 		f.toldCommit = m.Commit
@@ -165,7 +167,8 @@ func (f *follower) repeats(after uint64, bytes int, now uint64) bool {
 func (l *loop) flush() {
 	held := l.unsent[:0]
 	for _, p := range l.unsent {
-		if p.held = l.syncing && !p.held && len(p.bulk.messages) == 0 && p.control.confirmsOnly(); p.held {
+		p.held = l.syncing && !p.held && len(p.bulk.messages) == 0 && p.control.confirmsOnly()
+		if p.held {
 			held = append(held, p)
 			continue
 		}
@@ -173,7 +176,8 @@ func (l *loop) flush() {
 		l.post(p, transport.Control, &p.control)
 		l.post(p, transport.Calls, &p.bulk)
 	}
-	if l.unsent = held; len(held) == 0 {
+	l.unsent = held
+	if len(held) == 0 {
 		l.outgoing.reuse()
 	}
 	l.outbox.Flush(l.callNotary)
@@ -278,7 +282,8 @@ func (r *replica) recall(from transport.Peer) {
 }
 
 func (r *replica) hear(m *consensuspb.Message) {
-	if r.recoverIfOvertaken(); m.Sums != nil {
+	r.recoverIfOvertaken()
+	if m.Sums != nil {
 		r.hearSums(ReplicaID(m.From), m.Sums)
 		return
 	}
@@ -322,7 +327,8 @@ func (r *replica) hear(m *consensuspb.Message) {
 		}
 	case kind == raftpb.MsgPreVote || kind == raftpb.MsgPreVoteResp || kind == raftpb.MsgVote || kind == raftpb.MsgVoteResp:
 		r.rouse()
-		if r.quietTicks = 0; kind == raftpb.MsgPreVote && (r.waitsForNote() || r.keepsTurn(m)) {
+		r.quietTicks = 0
+		if kind == raftpb.MsgPreVote && (r.waitsForNote() || r.keepsTurn(m)) {
 			return
 		}
 		if vote := r.host.loop.raftMessage(m); !r.withholds(vote, start) {
@@ -345,7 +351,8 @@ func (r *replica) hearLeader(m *consensuspb.Message) {
 		return
 	}
 	r.wake()
-	if r.silentTicks = 0; raftpb.MessageType(m.Type) == raftpb.MsgHeartbeat {
+	r.silentTicks = 0
+	if raftpb.MessageType(m.Type) == raftpb.MsgHeartbeat {
 		r.outage.told = m.Outage
 	}
 	if kind := raftpb.MessageType(m.Type); kind == raftpb.MsgApp && (r.promotesEarly(m) || !r.takes(m)) ||

@@ -120,7 +120,8 @@ func (r *replica) askAgain() {
 	for _, id := range r.witnesses() {
 		r.probe(id, false)
 	}
-	if r.review(); r.inRecovery() && q.leader != 0 {
+	r.review()
+	if r.inRecovery() && q.leader != 0 {
 		r.probe(q.leader, true)
 	}
 }
@@ -150,7 +151,8 @@ func (r *replica) hearAnswer(from ReplicaID, a *consensuspb.Answer) {
 		r.learnMembers(a.Members)
 		r.endRecovery(a.Term, quorum.Position{Term: a.LastTerm, Index: a.LastIndex})
 	case !a.Vouches && asked && a.Nonce == q.nonce+q.round:
-		if q.noLog[from] = a.NoLog; !a.NoLog {
+		q.noLog[from] = a.NoLog
+		if !a.NoLog {
 			q.answers[from], q.heardAt[from] = a, r.host.loop.ticks
 		}
 		r.learnMembers(a.Members)
@@ -180,7 +182,8 @@ func (r *replica) review() {
 	if confirmed || len(missing) > 0 {
 		q.aheadSince, q.aheadTicks = 0, 0
 	}
-	if q.doubted = false; len(missing) == 0 && r.inRecovery() {
+	q.doubted = false
+	if len(missing) == 0 && r.inRecovery() {
 		missing, q.doubted = r.doubters()
 	}
 	if len(missing) > 0 || !confirmed || q.doubted || r.members().Index == 0 {
@@ -200,7 +203,8 @@ func (r *replica) review() {
 	if second.newest.Before(first.newest) {
 		second.newest, second.holder = first.newest, first.holder
 	}
-	if r.ownUp(asked); r.inRecovery() {
+	r.ownUp(asked)
+	if r.inRecovery() {
 		r.endRecovery(max(first.term, second.term, q.noted.Term), second.newest)
 	} else if r.floor = second.newest; r.belowFloor() && r.silentTicks >= electionTicks {
 		r.publishStanding([]ReplicaID{second.holder})
@@ -261,7 +265,8 @@ func (r *replica) doubters() (silent []ReplicaID, doubted bool) {
 func (r *replica) summarise(witnesses []ReplicaID) summary {
 	s, voters, leaders := summary{witnesses: witnesses}, r.possibleVoters(), 0
 	for id, a := range r.inquiry.answers {
-		if s.term = max(s.term, a.Term); a.MayLead && slices.Contains(witnesses, id) {
+		s.term = max(s.term, a.Term)
+		if a.MayLead && slices.Contains(witnesses, id) {
 			leaders++
 		}
 	}
@@ -304,7 +309,8 @@ func (r *replica) vouch(to ReplicaID, nonce uint64) {
 	r.pleas[to] = struct{}{}
 	p := &proposal{replica: r, kind: raftpb.EntryNormal, deadline: time.Now().Add(answerWait)}
 	p.done = func(_ any, err error) {
-		if delete(r.pleas, to); err == nil {
+		delete(r.pleas, to)
+		if err == nil {
 			r.host.loop.enqueue(r.answer(to, &consensuspb.Answer{
 				Nonce: nonce, Term: r.term, LastTerm: p.term, LastIndex: p.index, Vouches: true, Members: r.members(),
 			}), nil)

@@ -253,7 +253,8 @@ func (r *replica) endStage(stage stages.Stage, index uint64) {
 
 // dropFirst keeps the room of a queue that becomes empty, as most do in each beat.
 func dropFirst[T any](queue []T) []T {
-	if clear(queue[:1]); len(queue) == 1 {
+	clear(queue[:1])
+	if len(queue) == 1 {
 		return queue[:0]
 	}
 	return queue[1:]

@@ -66,7 +66,8 @@ func (h *Host) reclaimLoop() {
 		}
 		carriedBytes = carried.Needed + carried.Wanted
 		h.config.Log.Debug("the Raft log was trimmed", "from_bytes", bytes, "carried_bytes", carriedBytes)
-		if h.stretch.strandedBytes.Store(0); slices.ContainsFunc(h.allReplicas(), func(r *replica) bool { return r.stopped() != nil }) {
+		h.stretch.strandedBytes.Store(0)
+		if slices.ContainsFunc(h.allReplicas(), func(r *replica) bool { return r.stopped() != nil }) {
 			h.stretch.strandedBytes.Store(min(2*carried.Needed, stretchFactor*h.config.MaxLogBytes))
 		}
 		h.pinned.Store(carried.Needed > limit/2)

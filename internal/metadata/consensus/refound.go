@@ -198,7 +198,8 @@ func (h *Host) replay(group uint64, machine Machine, applied *consensuspb.Applie
 		}
 		err = inBatch(h.db, group, func(batch *tables.Batch) {
 			for _, e := range entries {
-				if replayEntry(batch, machine, applied, e); batch.Err() != nil || batch.Bytes() >= maxWrittenBytes {
+				replayEntry(batch, machine, applied, e)
+				if batch.Err() != nil || batch.Bytes() >= maxWrittenBytes {
 					break
 				}
 			}
@@ -233,7 +234,8 @@ func (h *Host) beginEra(group uint64, machine Machine, next Refounding, loss Los
 		return err
 	}
 	// The log must never be ahead of the disk's rows, so this waits for as long as the host runs.
-	if err = h.db.Flush(h.ctx); err != nil {
+	err = h.db.Flush(h.ctx)
+	if err != nil {
 		h.fail(err)
 	}
 	return err

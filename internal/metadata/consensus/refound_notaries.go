@@ -54,7 +54,8 @@ func (h *Host) weighTail(ctx context.Context, group uint64, applied *consensuspb
 			keep = index
 		}
 	}
-	if keep = max(keep, next.Committed.Index); !loss.None && era.Of(noted.Index) == era.Of(keep) {
+	keep = max(keep, next.Committed.Index)
+	if !loss.None && era.Of(noted.Index) == era.Of(keep) {
 		loss.Entries = max(noted.Index, keep) - keep
 	}
 	return keep, loss

@@ -115,7 +115,8 @@ func (r *replica) load(campaign bool) error {
 	r.status.Self = r.id
 	// Even a replica that cannot start answers probes from its log.
 	state := h.log.State(r.group)
-	if r.logWhole = state != nil && !state.Dropped && !errors.Is(err, errForgotten); r.logWhole {
+	r.logWhole = state != nil && !state.Dropped && !errors.Is(err, errForgotten)
+	if r.logWhole {
 		entries := h.log.Reader(r.group)
 		r.term = state.Term
 		r.last, _ = entries.LastIndex()
@@ -138,7 +139,8 @@ func (r *replica) load(campaign bool) error {
 			r.digests.origin.Store(copied.Origin)
 		}
 		r.machine, err = h.config.Open(r.group, rows)
-		if err = errors.Join(err, rows.Err()); err != nil {
+		err = errors.Join(err, rows.Err())
+		if err != nil {
 			return err
 		}
 	}
@@ -227,7 +229,8 @@ func (r *replica) stopped() error {
 
 // refusal logs why the replica cannot go on, and returns what its callers will be told.
 func (r *replica) refusal(err error) error {
-	if r.noteCause(err); r.host.stopped() == nil {
+	r.noteCause(err)
+	if r.host.stopped() == nil {
 		r.host.config.Log.Error("a replica has stopped", "group", fmt.Sprintf("%x", r.group), "replica", r.id, "error", err)
 	}
 	headline, _, _ := strings.Cut(err.Error(), "\n")

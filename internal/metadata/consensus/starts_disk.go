@@ -36,7 +36,8 @@ func (h *Host) loadStarts() {
 			own = max(own, saved.Own)
 		}
 	}
-	if s.own.Store(max(own, notary.FirstStart)); c.Recovering {
+	s.own.Store(max(own, notary.FirstStart))
+	if c.Recovering {
 		s.own.Store(startAfter(own))
 	}
 	s.change()
@@ -86,7 +87,8 @@ func (h *Host) saveStarts() {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.failing = err != nil; err == nil {
+	s.failing = err != nil
+	if err == nil {
 		s.saved = latest
 	}
 	for _, release := range s.held {

@@ -39,7 +39,8 @@ func (r *replica) tickSuccession() {
 			_ = r.raft.ForgetLeader() // It cannot fail.
 		}
 	case r.turn.ticks > 0 && r.turn.term == r.term:
-		if r.turn.ticks--; r.turn.ticks == 0 {
+		r.turn.ticks--
+		if r.turn.ticks == 0 {
 			r.turn.until = r.host.loop.ticks + electionTicks/2
 			_ = r.raft.Campaign() // It cannot fail, and does nothing on a learner.
 		}

@@ -53,7 +53,8 @@ func entryFor(s Status, change *raftpb.ConfChange) (p *proposal, whole bool, err
 	case removes && !votes && !learns, !removes && votes, change.GetType() == raftpb.ConfChangeAddLearnerNode && learns:
 		return &proposal{kind: raftpb.EntryNormal}, true, nil // A repeat must not part them.
 	}
-	if whole = removes && (id == s.Incoming || id == s.Outgoing); !whole {
+	whole = removes && (id == s.Incoming || id == s.Outgoing)
+	if !whole {
 		change = &raftpb.ConfChange{Type: parting.Enum()}
 	}
 	data, err := proto.Marshal(change)

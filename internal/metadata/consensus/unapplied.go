@@ -78,7 +78,8 @@ func (r *replica) unapplied() (voters []uint64, entries []*raftpb.Entry) {
 	}
 	log := h.log.Reader(group)
 	if last, _ := log.LastIndex(); last > applied.Index {
-		if entries, err = log.Entries(applied.Index+1, last+1, maxUnappliedBytes); err != nil || uint64(len(entries)) < last-applied.Index {
+		entries, err = log.Entries(applied.Index+1, last+1, maxUnappliedBytes)
+		if err != nil || uint64(len(entries)) < last-applied.Index {
 			return nil, nil
 		}
 	}

@@ -84,7 +84,8 @@ func (s *Server) refoundNamespace(ctx context.Context, group uint64, heir consen
 	}
 	outlived := s.outlived(m, group)
 	next, end := consensus.Refounding{Heir: heir, Era: m.NamespaceByID(group).Era, Command: command, OnlyCommitted: outlived}, m.Replica(group, heir).GetBackup()
-	if next.Committed = (consensus.Position{Index: end.GetIndex(), Term: end.GetTerm()}); end.GetKeeper() != 0 {
+	next.Committed = (consensus.Position{Index: end.GetIndex(), Term: end.GetTerm()})
+	if end.GetKeeper() != 0 {
 		next.Backup = &backup.Reader{Net: s.net, Store: consensus.ReplicaID(end.Keeper).Peer(), Group: group}
 	}
 	return s.refound(ctx, group, next)

@@ -35,7 +35,8 @@ type markedRead struct {
 
 // opine is a follower's start.
 func (r *markedRead) opine() {
-	if r.query = new(pb.Query); r.query.UnmarshalVT(r.motion.Query) != nil {
+	r.query = new(pb.Query)
+	if r.query.UnmarshalVT(r.motion.Query) != nil {
 		r.query.Reset() // Its answer is an error.
 	}
 	r.start()
@@ -46,7 +47,8 @@ func (r *markedRead) start() {
 }
 
 func (r *markedRead) enqueue(rows *tables.Reader, err error) {
-	if r.rows = rows; err != nil {
+	r.rows = rows
+	if err != nil {
 		r.end(nil, err)
 	} else {
 		r.server.shares.add(shareOf(r.motion.Group, r.query), r, isLookup(r.query), route.AttemptTimeout)

@@ -150,9 +150,11 @@ func (s *Server) askIn(view viewer, c call) (*pb.Answer, error) {
 	}
 	answer, err := s.answerIn(view, c.Group, query, allowed)
 	if err == nil {
-		if answer.VouchedAmong = voters; c.ThisReplica {
+		answer.VouchedAmong = voters
+		if c.ThisReplica {
 			status, _ := s.host.Status(c.Group)
-			if answer.Origin = uint64(status.Origin); query.Ref == "" {
+			answer.Origin = uint64(status.Origin)
+			if query.Ref == "" {
 				answer.Awaited = nil // No client gets it, and a seal must reach the root even while the backup stalls.
 			}
 		}

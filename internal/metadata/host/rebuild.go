@@ -109,10 +109,12 @@ func (b *rebuilder) reread(ctx context.Context, blank bool) error {
 	if time.Since(b.rereadAt) < rereadInterval {
 		return nil
 	}
-	if b.rereadAt = time.Now(); b.host.Readable() {
+	b.rereadAt = time.Now()
+	if b.host.Readable() {
 		return ErrReadable
 	}
-	if b.rereads++; b.rereads < leastRereads || time.Now().Before(b.giveUpAt) || blank || b.hadLeave {
+	b.rereads++
+	if b.rereads < leastRereads || time.Now().Before(b.giveUpAt) || blank || b.hadLeave {
 		return nil
 	}
 	if b.host.NeedsFsck() {

@@ -19,7 +19,8 @@ func (s *Server) finishRemoval(ctx context.Context, r *replica) {
 	deletion := &clusterpb.DeleteNamespace{Id: r.group, Tombstone: &clusterpb.Tombstone{SealIndex: now.SealIndex, NameRetired: now.HadSnapshot}}
 	deletion.LastVersion = now.Head
 	for {
-		if background.Sleep(ctx, removalTimeout); ctx.Err() != nil || s.replica(r.group) != r || s.maps.Map().NamespaceByID(r.group).GetTombstone() != nil {
+		background.Sleep(ctx, removalTimeout)
+		if ctx.Err() != nil || s.replica(r.group) != r || s.maps.Map().NamespaceByID(r.group).GetTombstone() != nil {
 			return
 		}
 		if !root.SealIsSeconded(ctx, s.maps.Map().NamespaceByID(r.group)) {

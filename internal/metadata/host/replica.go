@@ -116,7 +116,8 @@ func (r *replica) list(now listed) {
 	if now == r.listed && !now.asking {
 		return
 	}
-	if r.listed = now; now.untidy {
+	r.listed = now
+	if now.untidy {
 		r.server.untidy.Store(r.group, nil)
 	} else {
 		r.server.untidy.Delete(r.group)

@@ -61,7 +61,8 @@ type shortWord struct {
 
 // admitToRoom refuses a command that adds files while room is short.
 func (s *Server) admitToRoom(group uint64, body []byte) error {
-	if s.room.watch(); !s.shortOfRoom(group) {
+	s.room.watch()
+	if !s.shortOfRoom(group) {
 		return nil
 	}
 	if command := new(pb.Command); command.UnmarshalVT(body) == nil && addsFiles(command) {

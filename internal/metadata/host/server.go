@@ -250,7 +250,8 @@ func (c call) refuse(err error) {
 func (s *Server) propose(c call) {
 	var entry []byte
 	done := func(result any, err error) {
-		if recycle.Put(entry); err != nil {
+		recycle.Put(entry)
+		if err != nil {
 			c.refuse(err)
 		} else {
 			c.answer(result.(route.Encodable), 0)
@@ -274,7 +275,8 @@ func (s *Server) propose(c call) {
 	}
 	if c.Refusable {
 		var err error
-		if done, err = s.admit(c.Group, done); err != nil {
+		done, err = s.admit(c.Group, done)
+		if err != nil {
 			c.refuse(err)
 			return
 		}
@@ -288,7 +290,8 @@ func (s *Server) propose(c call) {
 	s.tellStores(c.Group, r)
 	r.stamping.Lock()
 	defer r.stamping.Unlock()
-	if entry = r.stamp(c.Body); c.Refusable {
+	entry = r.stamp(c.Body)
+	if c.Refusable {
 		s.host.ProposeBatch(c.Group, entry, c.from, done)
 	} else {
 		s.host.ProposeChecked(c.Group, entry, done)

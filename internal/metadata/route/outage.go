@@ -134,7 +134,8 @@ func (c *Client) QueryStale(ctx context.Context, ns *clusterpb.Namespace, query 
 	served := false
 	for range replicas {
 		answer := <-answers
-		switch served = served || answer != nil && answer.Error == nil; {
+		served = served || answer != nil && answer.Error == nil
+		switch {
 		case answer.GetWithdrawn() && (withdrawn != nil || answer.Origin == 0 || len(ns.Replicas) == 1):
 			return answer // What a replica has been told comes from no rows, and so has no origin.
 		case answer.GetWithdrawn():
@@ -148,7 +149,8 @@ func (c *Client) QueryStale(ctx context.Context, ns *clusterpb.Namespace, query 
 		case led && len(answer.VouchedAmong) > 0:
 			// The leader's answer may have been refused for its rows, so here too it takes two that say the same.
 			voters, sum := fmt.Sprint(slices.Sorted(slices.Values(answer.VouchedAmong))), sumOfFixed(answer)
-			if said[sum]++; said[sum] > 1 || len(answer.VouchedAmong) == 1 {
+			said[sum]++
+			if said[sum] > 1 || len(answer.VouchedAmong) == 1 {
 				seconded = answer
 			}
 			vouched[voters]++

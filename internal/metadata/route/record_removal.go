@@ -28,7 +28,8 @@ func (c *Client) RecordRemoval(ctx context.Context, group uint64, snapshot strin
 	ctx, cancel := context.WithTimeout(ctx, Timeout)
 	defer cancel()
 	if snapshot != "" {
-		if index, err = c.committed(ctx, group); err != nil {
+		index, err = c.committed(ctx, group)
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -150,7 +150,8 @@ func Open(o Options) (*DB, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open tables in %s: %w", o.Dir, err)
 	}
-	if err = db.disk.failure(); err == nil {
+	err = db.disk.failure()
+	if err == nil {
 		err = Blame(db.writer.replay())
 	}
 	if err != nil {
@@ -293,7 +294,8 @@ func (db *DB) Groups() ([]uint64, error) {
 			first := view.Scan(nil, []byte{endOfKeys})
 			hasRows[view.group] = first.Valid()
 			first.Close()
-			if view.Close(); view.Err() != nil {
+			view.Close()
+			if view.Err() != nil {
 				return nil, Blame(view.Err())
 			}
 		}

@@ -264,7 +264,8 @@ func (f *file) Write(p []byte) (int, error) {
 		if f.slice == nil {
 			f.slice = make([]byte, 0, sliceBytes+sliceBytes/8)
 		}
-		if f.slice = append(f.slice, p...); len(f.slice) < sliceBytes {
+		f.slice = append(f.slice, p...)
+		if len(f.slice) < sliceBytes {
 			return len(p), nil
 		}
 		if f.background {

@@ -262,7 +262,8 @@ func (w *written) check(files vfs.FS) error {
 		return err
 	}
 	sum := crc32.NewIEEE()
-	if _, err = io.CopyN(sum, f, w.bytes); err == nil && sum.Sum32() != w.crc {
+	_, err = io.CopyN(sum, f, w.bytes)
+	if err == nil && sum.Sum32() != w.crc {
 		err = errors.New("it does not hold what was written to it")
 	}
 	return errors.Join(err, f.Close())

@@ -156,7 +156,8 @@ func (p *Packs) Verify(ctx context.Context, namespace uint64, places []*blockpb.
 // spanIn returns the range that it may take, of any of a pack's shards, to read a range of the pack.
 func spanIn(pack *blockpb.Pack, offset, length uint32) *storepb.Span {
 	shardBytes := uint32(block.ShardBytes(pack.Scheme, int(pack.Size)))
-	if offset %= shardBytes; offset+length <= shardBytes {
+	offset %= shardBytes
+	if offset+length <= shardBytes {
 		return &storepb.Span{Offset: offset, Length: length}
 	}
 	return &storepb.Span{Length: shardBytes}
@@ -235,7 +236,8 @@ func (in *inquiry) run(ctx context.Context, timeout time.Duration, enough func(*
 	answered, awaited := make(chan *question, in.count), 0
 	for to, questions := range in.questions {
 		for _, q := range questions {
-			if q.awaited = in.seemsAlive(to) && (!in.hurried || in.seemsPrompt(to.Node)); q.awaited {
+			q.awaited = in.seemsAlive(to) && (!in.hurried || in.seemsPrompt(to.Node))
+			if q.awaited {
 				awaited++
 			}
 		}
@@ -297,7 +299,8 @@ func (in *inquiry) anyAtWork() bool {
 // connection left over from before a restart.
 func (in *inquiry) ask(ctx context.Context, to transport.Peer, q *question) {
 	for failures := 0; failures < 2; {
-		if q.unsound, q.err = in.stores.Unsound(ctx, to, q.names, q.spans); q.err == nil || ctx.Err() != nil {
+		q.unsound, q.err = in.stores.Unsound(ctx, to, q.names, q.spans)
+		if q.err == nil || ctx.Err() != nil {
 			return
 		}
 		if errs.Is(q.err, errs.Overloaded) {
@@ -309,7 +312,8 @@ func (in *inquiry) ask(ctx context.Context, to transport.Peer, q *question) {
 }
 
 func (in *inquiry) note(q *question) {
-	if q.noted = true; q.err != nil {
+	q.noted = true
+	if q.err != nil {
 		return
 	}
 	unsound := map[string]bool{}

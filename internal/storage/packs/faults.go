@@ -57,7 +57,8 @@ func (f *faults) send(group uint64) {
 	for names := f.take(group); len(names) > 0; names = f.take(group) {
 		for range reportAttempts {
 			_, err := f.report(context.Background(), group, names)
-			if time.Sleep(restBetweenReporting); err == nil {
+			time.Sleep(restBetweenReporting)
+			if err == nil {
 				break
 			}
 		}
@@ -68,7 +69,8 @@ func (f *faults) take(group uint64) []block.ShardName {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	names := f.waiting[group]
-	if f.waiting[group] = nil; len(names) == 0 {
+	f.waiting[group] = nil
+	if len(names) == 0 {
 		delete(f.waiting, group)
 	}
 	return names

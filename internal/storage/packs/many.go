@@ -102,7 +102,8 @@ type batch struct {
 func (b *batch) plan(namespace uint64, blocks []*Wanted) {
 	for _, w := range blocks {
 		w.givenBytes, w.from = 0, 0
-		if w.Err = checkPlace(w.Place, 0, len(w.Into)); w.Err == nil && len(w.Into) != int(w.Place.Block.Size) {
+		w.Err = checkPlace(w.Place, 0, len(w.Into))
+		if w.Err == nil && len(w.Into) != int(w.Place.Block.Size) {
 			w.Err = errs.New(errs.Invalid, "a block of %d bytes does not fill %d", w.Place.Block.Size, len(w.Into))
 		}
 	}

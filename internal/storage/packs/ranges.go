@@ -44,7 +44,8 @@ func (p *Packs) RangesReadInto(w *Verification, namespace uint64, packs []*block
 		var readers []transport.Peer
 		for shardBytes := uint32(block.ShardBytes(pack.Scheme, int(pack.Size))); start < end; {
 			shard, span := pack.Shards[start/shardBytes], &storepb.Span{Offset: start % shardBytes}
-			if span.Length = min(end-start, shardBytes-span.Offset); pack.Scheme.Data == 1 {
+			span.Length = min(end-start, shardBytes-span.Offset)
+			if pack.Scheme.Data == 1 {
 				shard = p.cheapestCopy(pack)
 			}
 			if !p.seemsPrompt(shard.Node) {

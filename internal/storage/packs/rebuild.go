@@ -52,7 +52,8 @@ func (p *Packs) RebuildMany(ctx context.Context, namespace uint64, packs []*bloc
 	var work sync.WaitGroup
 	var slice background.Slice
 	for i, pack := range packs {
-		if slice.GiveWay(); finishes[i] != nil {
+		slice.GiveWay()
+		if finishes[i] != nil {
 			rebuilt[i].Shards = finishes[i]()
 		}
 		if r := &rebuilt[i]; r.Shards == nil {
@@ -73,7 +74,8 @@ func (b *batch) planShards(namespace uint64, pack *blockpb.Pack) (finish func() 
 	r, shardBytes := b.newReader(namespace, pack), block.ShardBytes(pack.Scheme, size)
 	var sources []int
 	for shard := range r.width {
-		if shard = (r.first + shard) % r.width; r.prospect(shard) == sound && len(sources) < r.data {
+		shard = (r.first + shard) % r.width
+		if r.prospect(shard) == sound && len(sources) < r.data {
 			sources = append(sources, shard)
 		}
 	}

@@ -76,7 +76,8 @@ func (w *Verification) add(s Standing, needed int, path string) {
 	for _, store := range q.stores {
 		key = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(key, store.Node), store.Incarnation)
 	}
-	if w.heard = Older(w.heard, s.heard); w.quorums == nil {
+	w.heard = Older(w.heard, s.heard)
+	if w.quorums == nil {
 		w.quorums = map[string]quorum{}
 	}
 	if _, known := w.quorums[string(key)]; !known {
@@ -86,7 +87,8 @@ func (w *Verification) add(s Standing, needed int, path string) {
 
 // Join takes all that another has.
 func (w *Verification) Join(other *Verification) {
-	if w.heard = Older(w.heard, other.heard); w.quorums == nil {
+	w.heard = Older(w.heard, other.heard)
+	if w.quorums == nil {
 		w.quorums = map[string]quorum{}
 	}
 	maps.Copy(w.quorums, other.quorums)

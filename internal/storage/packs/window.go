@@ -74,7 +74,8 @@ func (r *reader) newWindow(pieces []piece) *window {
 
 func (w *window) fill(ctx context.Context) error {
 	cancel := func() {}
-	if w.deadline = time.Now().Add(timeoutFor(w.bytes * w.data)); w.bytes > store.SmallBytes {
+	w.deadline = time.Now().Add(timeoutFor(w.bytes * w.data))
+	if w.bytes > store.SmallBytes {
 		ctx, cancel = context.WithDeadline(ctx, w.deadline) // Only a stream needs one.
 	}
 	err := w.gather(ctx)
@@ -253,7 +254,8 @@ func (w *window) reserve(ctx context.Context) bool {
 	ctx, cancel := context.WithDeadline(ctx, w.deadline)
 	defer cancel()
 	var err error
-	if w.spare, err = w.scratch.Get(ctx, bytes); err != nil {
+	w.spare, err = w.scratch.Get(ctx, bytes)
+	if err != nil {
 		w.lastErr = err
 	}
 	return err == nil

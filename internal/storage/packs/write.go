@@ -145,7 +145,8 @@ func (p *Packs) writeTogether(ctx context.Context, all []*Unwritten, ended func(
 	var writes []*write
 	m := p.maps.Map()
 	for _, u := range all {
-		if u.Err = checkContents(u.Pack, len(u.Data)); u.Err != nil {
+		u.Err = checkContents(u.Pack, len(u.Data))
+		if u.Err != nil {
 			u.ended.Store(true)
 			ended()
 			continue
@@ -175,7 +176,8 @@ func (p *Packs) writeTogether(ctx context.Context, all []*Unwritten, ended func(
 
 func (w *write) carryOut(ctx context.Context, ended func()) {
 	err := w.store(ctx)
-	if w.conclude(err); err != nil && w.tentative() && ctx.Err() == nil {
+	w.conclude(err)
+	if err != nil && w.tentative() && ctx.Err() == nil {
 		w.backToCopies()
 		w.writeTogether(ctx, w.packs, ended)
 		return
@@ -226,7 +228,8 @@ func (w *write) store(ctx context.Context) error {
 // encode makes the parity. A large pack is far larger than any cache, so its checksums are made in the same pass.
 func (w *write) encode() error {
 	if u := w.packs[0]; w.streamed() {
-		if w.sums, w.hashes = make([][]byte, w.width), nil; w.scheme().Data > 1 {
+		w.sums, w.hashes = make([][]byte, w.width), nil
+		if w.scheme().Data > 1 {
 			w.hashes = make([]xxh3.Hasher, w.width)
 		}
 		return w.coder.EncodeInSteps(w.scheme(), u.Data, store.SumsStepBytes, func(parts [][]byte) {
@@ -292,7 +295,8 @@ func (w *write) passedOver() (shards []*blockpb.Shard) {
 func (w *write) place(scheme *block.Scheme, shardBytes int) (err error) {
 	m, usable := w.maps.Map(), w.usable
 	for w.tolerance = onlyPrompt; w.tolerance <= alsoSuspects; w.tolerance++ {
-		if w.placement = m.PlaceIn(w.cells, scheme, shardBytes, usable); w.placement != nil {
+		w.placement = m.PlaceIn(w.cells, scheme, shardBytes, usable)
+		if w.placement != nil {
 			return nil
 		}
 		if w.tentative() && w.tolerance == alsoLaggards {
@@ -300,7 +304,8 @@ func (w *write) place(scheme *block.Scheme, shardBytes int) (err error) {
 		}
 	}
 	for w.tolerance = onlyPrompt; w.tolerance <= alsoSuspects; w.tolerance++ {
-		if w.placement, err = m.Place(scheme, shardBytes, usable); err == nil {
+		w.placement, err = m.Place(scheme, shardBytes, usable)
+		if err == nil {
 			break
 		}
 	}
@@ -414,7 +419,8 @@ func (w *write) record(o outcome) {
 		return
 	}
 	o.send.heard = Older(o.at, o.send.started.Add(slowestReceipt))
-	if w.stored++; w.stored == (w.width+2)/3 {
+	w.stored++
+	if w.stored == (w.width+2)/3 {
 		least := minSmallLag
 		if w.streamed() || w.unhurried || !w.busy {
 			least = minLag

@@ -46,7 +46,8 @@ func takeSpan(asked *storepb.Lacks) (span *storepb.Span) {
 // remembered for as long as no row names its shard, so this covers an upload that is still under way.
 func (s *Store) unsound(q *verifier, name block.ShardName, span *storepb.Span) (bool, error) {
 	end := int(span.GetOffset()) + int(span.GetLength())
-	if q.wantedBytes, q.checkedBytes = 0, 0; span.GetOffset() < 2*pieceBytes && end <= chunkBytes/2 {
+	q.wantedBytes, q.checkedBytes = 0, 0
+	if span.GetOffset() < 2*pieceBytes && end <= chunkBytes/2 {
 		q.wantedBytes = end
 	}
 	if lacking, err := s.lacks(q, name); lacking || err != nil {

@@ -225,7 +225,8 @@ func (d *disk) markMade() error {
 	_, err := d.fs.Stat(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		var mark vfs.File
-		if mark, err = d.fs.Create(path, vfs.WriteCategoryUnspecified); err == nil {
+		mark, err = d.fs.Create(path, vfs.WriteCategoryUnspecified)
+		if err == nil {
 			err = errors.Join(d.sync(mark.Sync), mark.Close())
 		}
 	}

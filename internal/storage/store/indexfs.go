@@ -82,7 +82,8 @@ func (x *indexFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File,
 	if err == nil {
 		return indexFile{file, x, name, new(background.Slice)}, nil
 	}
-	if err = x.told(name, err); err != nil {
+	err = x.told(name, err)
+	if err != nil {
 		return nil, err
 	}
 	return vfs.NewMem().Create(x.PathBase(name), category)
@@ -155,7 +156,8 @@ func (f indexFile) Write(p []byte) (written int, err error) {
 		written += n
 		return err
 	})
-	if err = f.fs.told(f.name, err); err != nil {
+	err = f.fs.told(f.name, err)
+	if err != nil {
 		return written, err
 	}
 	return len(p), nil

@@ -73,7 +73,8 @@ func (s *Store) glance(q *verifier, name block.ShardName, p place) (bool, error)
 
 func (s *Store) readFront(q *verifier, name block.ShardName, p place) (err error) {
 	if p.size == unknownSize {
-		if p.size, err = s.disk.sizeOfLarge(name); err != nil {
+		p.size, err = s.disk.sizeOfLarge(name)
+		if err != nil {
 			return err
 		}
 	}
@@ -95,7 +96,8 @@ func (s *Store) readFront(q *verifier, name block.ShardName, p place) (err error
 	if !hasHeader(front, p.at) || h.size != p.size || !c.check(front[start:]) {
 		return errs.New(errs.Damaged, "shard %v is corrupt", name)
 	}
-	if q.checkedBytes = dataBytes; dataBytes == p.size {
+	q.checkedBytes = dataBytes
+	if dataBytes == p.size {
 		return nil
 	}
 	info, err := sh.file.Stat()

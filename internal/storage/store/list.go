@@ -47,14 +47,16 @@ func (s *Store) list(from block.ShardName, limit int, has func(block.ShardName, 
 	var failure error
 	err := s.index.walk(from, func(name block.ShardName, p place) bool {
 		var present bool
-		if present, failure = has(name, p); present {
+		present, failure = has(name, p)
+		if present {
 			shards = append(shards, Shard{name, int64(p.size), p.trashed != 0})
 		} else if p.kind == kindFile && len(hollow) < listPageShards {
 			hollow = append(hollow, name)
 		}
 		return failure == nil && len(shards) < limit
 	})
-	if err = errors.Join(err, failure); err != nil {
+	err = errors.Join(err, failure)
+	if err != nil {
 		return nil, coded(err)
 	}
 	s.dropHollow(hollow)

@@ -65,7 +65,8 @@ func planGets(ranges []Range) (request *storepb.GetMany, getOf []int) {
 			end = r.Offset
 		}
 		more := r.Offset + len(r.Into) - end
-		if bytes += more; i > 0 && (bytes > SmallBytes || len(request.Gets) == maxGets) {
+		bytes += more
+		if i > 0 && (bytes > SmallBytes || len(request.Gets) == maxGets) {
 			break
 		}
 		if !joins {

@@ -68,7 +68,8 @@ func (s *Store) Scrub(ctx context.Context, every time.Duration) {
 		if err := sc.step(ctx, min(now.Sub(last), 2*sc.tick)); err != nil && s.disk.failure() == nil {
 			s.disk.log.Warn("scrubbing could not read the index", "dir", s.disk.dir, "error", err)
 		}
-		if last = now; now.Sub(saved) >= saveScrubEvery {
+		last = now
+		if now.Sub(saved) >= saveScrubEvery {
 			sc.save()
 			saved = now
 		}
@@ -125,7 +126,8 @@ func (sc *scrubber) step(ctx context.Context, elapsed time.Duration) error {
 			return err
 		}
 		if !more {
-			if sc.credit = 0; over {
+			sc.credit = 0
+			if over {
 				sc.next, sc.used, sc.weighedAt = block.ShardName{}, 0, -sc.every
 				sc.scrubPasses.Add(1)
 				sc.beginAt(time.Now())

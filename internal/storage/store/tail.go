@@ -109,7 +109,8 @@ func (t *tail) prepare() {
 func (t *tail) prepared() (blank, bool) {
 	if t.next != nil {
 		b := <-t.next
-		if t.next = nil; b.err == nil {
+		t.next = nil
+		if b.err == nil {
 			return b, true
 		}
 	}
@@ -131,7 +132,8 @@ func (t *tail) advance() error {
 		if t.wantsZeros() {
 			zeroBytes = minSegmentBytes
 		}
-		if b = t.disk.writeBlank(zeroBytes); b.err != nil {
+		b = t.disk.writeBlank(zeroBytes)
+		if b.err != nil {
 			return b.err
 		}
 	}

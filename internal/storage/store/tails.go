@@ -112,7 +112,8 @@ func (t *tails) recycledCount() int {
 func (t *tails) takeRecycled(left int) (b blank, taken bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if taken = len(t.recycled) > left; taken {
+	taken = len(t.recycled) > left
+	if taken {
 		b = t.recycled[0]
 		t.recycled = slices.Delete(t.recycled, 0, 1)
 	}

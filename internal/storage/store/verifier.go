@@ -99,7 +99,8 @@ func (o *openSegments) openSegment(id segmentID) error {
 	if err != nil {
 		return err
 	}
-	if o.last = (shard{file: shared.file, disk: o.disk, shared: shared}); !wasOpen || o.disk.stillNamed(shared) {
+	o.last = (shard{file: shared.file, disk: o.disk, shared: shared})
+	if !wasOpen || o.disk.stillNamed(shared) {
 		return nil
 	}
 	o.close()

@@ -39,7 +39,8 @@ func (s *Store) Dead() bool { return s.disk.dead.Load() || s.disk.hung.Load() }
 // SetHung says that a call to the disk has not returned for too long, or that the disk answers again. Unlike a failure
 // this may pass: a sync that succeeds late has done all that a prompt one does.
 func (s *Store) SetHung(hung bool) {
-	if s.disk.hung.Store(hung); hung {
+	s.disk.hung.Store(hung)
+	if hung {
 		s.disk.log.Error("the disk hangs, and the store takes no shards until it answers", "dir", s.disk.dir)
 	} else {
 		s.disk.log.Info("the store's disk answers again", "dir", s.disk.dir)
@@ -90,7 +91,8 @@ func (s *Store) Watch(ctx context.Context) {
 			failures = 0
 			s.index.recheck(unread)
 		case !transient(err):
-			if failures++; failures == deadlyProbes {
+			failures++
+			if failures == deadlyProbes {
 				s.disk.fail(err)
 				s.disk.dead.Store(true) // even if the index was the first to notice
 			}
@@ -112,7 +114,8 @@ func (d *disk) probe() error {
 		return err
 	}
 	defer d.discard(file)
-	if _, err = file.Write([]byte{1}); err == nil {
+	_, err = file.Write([]byte{1})
+	if err == nil {
 		err = file.Sync()
 	}
 	if err == nil {

@@ -122,7 +122,8 @@ type report struct{ *varvepb.AuditResponse }
 func newReport() report { return report{&varvepb.AuditResponse{}} }
 
 func (r report) fault(format string, args ...any) {
-	if r.FaultCount++; len(r.Faults) < maxLines {
+	r.FaultCount++
+	if len(r.Faults) < maxLines {
 		r.Faults = append(r.Faults, fmt.Sprintf(format, args...))
 	}
 }

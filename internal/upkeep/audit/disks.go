@@ -126,7 +126,8 @@ func (c *comparison) disk(ctx context.Context, peer transport.Peer) *disk {
 	d := c.disks[peer]
 	if d == nil {
 		d = &disk{peer: peer, coming: make(chan listing, 1)}
-		if c.disks[peer] = d; c.nodes.Node(peer.Node).GetIncarnation() > peer.Incarnation {
+		c.disks[peer] = d
+		if c.nodes.Node(peer.Node).GetIncarnation() > peer.Incarnation {
 			d.ended, d.silence = true, fmt.Errorf("its disk %d has been replaced", peer.Incarnation)
 		} else {
 			c.askForPage(ctx, d, block.ShardName{Namespace: c.group})
@@ -172,7 +173,8 @@ func (c *comparison) seek(ctx context.Context, d *disk, name block.ShardName) (h
 		if order > 0 {
 			break
 		}
-		if d.page = d.page[1:]; order == 0 {
+		d.page = d.page[1:]
+		if order == 0 {
 			return held, true
 		}
 		c.GarbageShards++
@@ -206,7 +208,8 @@ func (c *comparison) turnPage(ctx context.Context, d *disk) {
 	if foreign := slices.IndexFunc(d.page, func(s store.Shard) bool { return s.Name.Namespace != c.group }); foreign >= 0 {
 		d.page = d.page[:foreign]
 	}
-	if d.ended = len(d.page) < shardsPerPage; !d.ended {
+	d.ended = len(d.page) < shardsPerPage
+	if !d.ended {
 		next := d.page[len(d.page)-1].Name
 		next.Serial++
 		c.askForPage(ctx, d, next)

@@ -47,7 +47,8 @@ func (p *pass) movedFrom(key []byte, row *pb.Pack) {
 }
 
 func (p *pass) previousCopies(key []byte, cursor *tables.Cursor) {
-	if p.counted.PreviousCopies++; len(key) != afterNumber {
+	p.counted.PreviousCopies++
+	if len(key) != afterNumber {
 		if row := decode[pb.PreviousCopy](cursor); len(row.Offsets) == 0 || len(row.Offsets) != len(row.Pack.GetBlocks()) {
 			p.fault("%s has not one offset for each block", describe(key))
 		}

@@ -71,7 +71,8 @@ func bytesOf(places []*blockpb.Place) (bytes uint64) {
 func atMost(places []*blockpb.Place, bytes uint64) []*blockpb.Place {
 	sum := uint64(0)
 	for i, place := range places {
-		if sum += uint64(place.Block.GetSize()); sum > bytes && i > 0 {
+		sum += uint64(place.Block.GetSize())
+		if sum > bytes && i > 0 {
 			return places[:i]
 		}
 	}
@@ -92,7 +93,8 @@ func gather(places []*blockpb.Place, settings *varvepb.Settings, schemeOf func(i
 		l := filling[key]
 		if l == nil || large || l.bytes+size > packBytes(settings) || blocks.FillsSwap(len(l.places), uint64(l.bytes)) {
 			l = &load{scheme: scheme}
-			if loads = append(loads, l); !large {
+			loads = append(loads, l)
+			if !large {
 				filling[key] = l
 			}
 		}

@@ -88,7 +88,8 @@ func (m *mover) move(ctx context.Context, ns *clusterpb.Namespace, places []*blo
 		loads = append(loads, gather(kind, lease.Settings, func(i int) *block.Scheme { return kind[i].Pack.GetScheme() })...)
 	}
 	for _, l := range loads {
-		if l.makesRoom = true; need == awaited && m.needsCopies(l, lease.Settings) {
+		l.makesRoom = true
+		if need == awaited && m.needsCopies(l, lease.Settings) {
 			l.scheme, l.makesRoom = &block.Scheme{Data: 1, Parity: l.scheme.Parity}, false
 		}
 	}
@@ -160,7 +161,8 @@ func (m *mover) write(ctx context.Context, namespace uint64, lease *leases.Lease
 	}
 	moved, err := m.batcher.write(ctx, asked)
 	for i, outcome := range moved {
-		if part[i].settle(asked[i].Id, outcome); outcome.Error != nil {
+		part[i].settle(asked[i].Id, outcome)
+		if outcome.Error != nil {
 			err = outcome.Error
 		}
 	}
@@ -170,7 +172,8 @@ func (m *mover) write(ctx context.Context, namespace uint64, lease *leases.Lease
 // settle takes a store's word of what became of the load.
 func (l *load) settle(id *blockpb.PackId, moved *upkeeppb.Moved_Load) {
 	pack, places := &blockpb.Pack{Id: id, Scheme: l.scheme, Shards: moved.Shards, PassedOver: moved.PassedOver}, l.places
-	if pack.Blocks = make([]*blockpb.Block, 0, len(places)); len(moved.Unread) > 0 {
+	pack.Blocks = make([]*blockpb.Block, 0, len(places))
+	if len(moved.Unread) > 0 {
 		l.places = slices.Clone(places) // They are a part of the caller's.
 	}
 	l.places = l.places[:0]

@@ -92,7 +92,8 @@ func (b *outbox) take() map[address]*upkeeppb.EraseOrder {
 			continue
 		}
 		delete(b.byStore, to)
-		if b.waiting -= lengthOf(o); !gone {
+		b.waiting -= lengthOf(o)
+		if !gone {
 			taken[to] = o
 		}
 	}

@@ -72,7 +72,8 @@ func (p *pacer) begin(ctx context.Context, bytes int) (end func(inLog time.Durat
 func (p *pacer) admit(bytes int) (spare, admitted bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	switch p.accrue(); {
+	p.accrue()
+	switch {
 	case p.creditBytes > 0:
 		p.creditBytes -= float64(bytes)
 		return false, true
@@ -87,7 +88,8 @@ func (p *pacer) admit(bytes int) (spare, admitted bool) {
 func (p *pacer) rest(afterFull time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.spareSwaps--; p.spareSwaps == 0 {
+	p.spareSwaps--
+	if p.spareSwaps == 0 {
 		share := min(1, float64(p.spareBytes)/(batchBytes/2))
 		p.spareBytes, p.spareAt = 0, time.Now().Add(time.Duration(share*float64(afterFull)))
 	}

@@ -157,7 +157,8 @@ func (p *pusher) order(rows *tables.Reader, shown *proof, shards []blocks.Shard)
 		}
 		scratch := namespace.TakeQueryScratch()
 		verdicts := namespace.AnswerWith(scratch, rows, &pb.Query{Op: &pb.Query_Judge{Judge: judge}}, 0, nil).Verdicts
-		if scratch.GiveBack(); rows.Err() != nil {
+		scratch.GiveBack()
+		if rows.Err() != nil {
 			break
 		}
 		for i, verdict := range verdicts {
@@ -178,7 +179,8 @@ func (p *pusher) tally(rows *tables.Reader, shown *proof, lease block.ShardName,
 	}
 	seen := 0
 	for shard := range blocks.ShardsUnder(rows, lease.Lease) {
-		if seen++; seen%namesPerQuestion == 0 {
+		seen++
+		if seen%namesPerQuestion == 0 {
 			p.slice.GiveWay()
 		}
 		counts[holderOf(shard)]++

@@ -41,7 +41,8 @@ func planRaising(p namespace.Progress, _ *state) *pb.Survey {
 // raise moves one survey's blocks to stronger packs, and tells the log once a pass has left none behind.
 func (r *rewriter) raise(ctx context.Context, ns *clusterpb.Namespace, t *turn) (outcome, error) {
 	pass := &t.state.raising
-	if t.plan.Weak = pass.next; pass.next == nil {
+	t.plan.Weak = pass.next
+	if pass.next == nil {
 		t.plan.Weak = &pb.PackOffset{}
 	}
 	answer, _, err := r.Meta.Query(ctx, ns, &pb.Query{Op: &pb.Query_Survey{Survey: t.plan}})
@@ -56,7 +57,8 @@ func (r *rewriter) raise(ctx context.Context, ns *clusterpb.Namespace, t *turn) 
 	if err != nil {
 		return outcome{}, err
 	}
-	if pass.next, pass.unread = answer.Weak.GetNext(), pass.unread+unread; pass.next != nil {
+	pass.next, pass.unread = answer.Weak.GetNext(), pass.unread+unread
+	if pass.next != nil {
 		return outcome{more: true}, nil
 	}
 	if pass.unread > 0 {
@@ -89,7 +91,8 @@ func (r *rewriter) moveWeak(ctx context.Context, ns *clusterpb.Namespace, answer
 	}
 	err = r.mover.carry(ctx, ns, loads, unhurried)
 	for _, l := range loads {
-		if unread += len(l.unread); l.heldBack && err == nil {
+		unread += len(l.unread)
+		if l.heldBack && err == nil {
 			err = errs.New(errs.Unavailable, "the stores have changed since the survey, and stronger packs would not survive a zone")
 		}
 	}

@@ -32,7 +32,8 @@ func (r *rewriter) releaseCopies(ctx context.Context, ns *clusterpb.Namespace, t
 	answer, _, doubt := r.Meta.Query(ctx, ns, &pb.Query{Op: &pb.Query_Survey{Survey: t.plan}})
 	var err error
 	if doubt != nil {
-		if answer, err = r.survey(ns, t.plan); err != nil {
+		answer, err = r.survey(ns, t.plan)
+		if err != nil {
 			return outcome{}, err
 		}
 	}
@@ -49,7 +50,8 @@ func (r *rewriter) releaseCopies(ctx context.Context, ns *clusterpb.Namespace, t
 			if standings[successor].Readable() {
 				continue
 			}
-			if needed = true; len(found.Places) > 0 {
+			needed = true
+			if len(found.Places) > 0 {
 				stranded[successor] = append(stranded[successor], found.Places[i])
 			}
 		}
@@ -73,7 +75,8 @@ func (r *rewriter) releaseCopies(ctx context.Context, ns *clusterpb.Namespace, t
 			err = errors.Join(err, r.moveFromPreviousCopy(ctx, ns, page, page.Successors[i], places))
 		}
 	}
-	if t.state.releaseByBlock = len(releaseCopies.Keys) < len(page.Found); t.state.releaseByBlock && t.plan.Brief {
+	t.state.releaseByBlock = len(releaseCopies.Keys) < len(page.Found)
+	if t.state.releaseByBlock && t.plan.Brief {
 		t.state.releaseFrom = t.plan.PreviousCopies
 		return outcome{more: true}, errors.Join(err, doubt)
 	}

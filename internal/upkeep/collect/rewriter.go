@@ -189,7 +189,8 @@ func (r *rewriter) serve(ctx context.Context, q *queue, led []host.Led, now time
 			t = &turn{duty: &q.duty, dueAt: now, unreadable: map[packKey]time.Time{}}
 			q.turns[l.Group] = t
 		}
-		if t.led, t.state, t.plan, t.plannedAt, t.beat = l, r.states[l.Group], plan, now, r.beat; t.isDue(now, r.beatAt) {
+		t.led, t.state, t.plan, t.plannedAt, t.beat = l, r.states[l.Group], plan, now, r.beat
+		if t.isDue(now, r.beatAt) {
 			t.behindSince, waiting = earlier(t.behindSince, now), append(waiting, t)
 		}
 	}

@@ -151,7 +151,8 @@ func (j *judges) canvass(ctx context.Context, ns *clusterpb.Namespace, needed in
 			if verdicts, late := j.ask(ctx, ns, replica, question(), verdictTimeout, heard); late {
 				slow = append(slow, replica)
 			} else if verdicts != nil {
-				if needed--; !yield(replica, verdicts) {
+				needed--
+				if !yield(replica, verdicts) {
 					return
 				}
 			}
@@ -163,7 +164,8 @@ func (j *judges) canvass(ctx context.Context, ns *clusterpb.Namespace, needed in
 			}
 			if verdicts, _ := j.ask(ctx, ns, replica, question(), wait, heard); verdicts != nil {
 				j.pardon(slow)
-				if needed--; !yield(replica, verdicts) {
+				needed--
+				if !yield(replica, verdicts) {
 					return
 				}
 			}
@@ -197,7 +199,8 @@ func (j *judges) ask(ctx context.Context, ns *clusterpb.Namespace, replica conse
 		return answer.Verdicts, false
 	}
 	j.Log.Debug("a replica gave no verdict", "namespace", ns.Name, "replica", replica, "error", err)
-	if late = errors.Is(ctx.Err(), context.DeadlineExceeded); late {
+	late = errors.Is(ctx.Err(), context.DeadlineExceeded)
+	if late {
 		j.note(replicaOn{ns.Id, replica.Peer().Node}, lagging)
 		j.mu.Lock()
 		defer j.mu.Unlock()

@@ -102,7 +102,8 @@ func parseMove(memory *arena.Arena, request []byte) (move *upkeeppb.Move, bytes 
 	sound, blockBytes := memory.Unmarshal(move, request) == nil && move.Format == moveFormat, uint64(0)
 	for _, l := range move.Loads {
 		blockBytes += bytesOf(l.Places)
-		if sound = sound && block.ValidScheme(l.Scheme) && blockBytes <= block.MaxBytes; sound {
+		sound = sound && block.ValidScheme(l.Scheme) && blockBytes <= block.MaxBytes
+		if sound {
 			bytes += block.CodedBytes(l.Scheme, int(bytesOf(l.Places)))
 		}
 	}

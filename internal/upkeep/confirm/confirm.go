@@ -75,12 +75,14 @@ func (a Asker) ForAtMost(silence time.Duration) Asker {
 func (a Asker) Few(ctx context.Context, ns *clusterpb.Namespace, asked *pb.ListReferences) (page *pb.References, unconfirmed *errs.Error, many bool, err error) {
 	w := &walk{Asker: a, ns: ns, byRanges: true, choose: func(page *pb.References) int {
 		n, bytes := firstFew(page.Packs)
-		if many = page.More || len(page.Jobs) > 0 || n < len(page.Packs); many {
+		many = page.More || len(page.Jobs) > 0 || n < len(page.Packs)
+		if many {
 			page.Packs = nil
 		}
 		return bytes
 	}}
-	if page, unconfirmed, err = w.page(ctx, asked); unconfirmed == nil && err == nil && !many {
+	page, unconfirmed, err = w.page(ctx, asked)
+	if unconfirmed == nil && err == nil && !many {
 		unconfirmed = a.renew(ctx)
 	}
 	return page, unconfirmed, many, err
@@ -98,7 +100,8 @@ func (a Asker) Present(ctx context.Context, ns *clusterpb.Namespace, asked *pb.L
 		}
 		return min(bytes, FewBytes)
 	}
-	if unconfirmed, err = w.all(ctx, asked.CloneVT()); unconfirmed == nil && err == nil {
+	unconfirmed, err = w.all(ctx, asked.CloneVT())
+	if unconfirmed == nil && err == nil {
 		unconfirmed = a.renew(ctx)
 	}
 	return unconfirmed, err
@@ -106,7 +109,8 @@ func (a Asker) Present(ctx context.Context, ns *clusterpb.Namespace, asked *pb.L
 
 // Sound has the stores read all of some references, however long that takes.
 func (a Asker) Sound(ctx context.Context, ns *clusterpb.Namespace, asked *pb.ListReferences) (unconfirmed *errs.Error, err error) {
-	if unconfirmed, err = a.soundBeyond(ctx, ns, asked, map[packKey]bool{}); unconfirmed == nil && err == nil {
+	unconfirmed, err = a.soundBeyond(ctx, ns, asked, map[packKey]bool{})
+	if unconfirmed == nil && err == nil {
 		unconfirmed = a.renew(ctx)
 	}
 	return unconfirmed, err
@@ -226,7 +230,8 @@ func (w *walk) page(ctx context.Context, asked *pb.ListReferences) (*pb.Referenc
 		}
 		var lacking []block.ShardName
 		for i := range standings {
-			if lacking = append(lacking, standings[i].Lacking(w.ns.Id)...); w.read != nil && standings[i].Readable() {
+			lacking = append(lacking, standings[i].Lacking(w.ns.Id)...)
+			if w.read != nil && standings[i].Readable() {
 				w.read[keyOf(page.Packs[i])] = true
 			}
 		}
@@ -234,7 +239,8 @@ func (w *walk) page(ctx context.Context, asked *pb.ListReferences) (*pb.Referenc
 			if i := slices.IndexFunc(standings, unreadable); i >= 0 {
 				lost := standings[i].Lost()
 				if lost {
-					if lost, err = w.lostForGood(ctx, asked, page.Packs[i]); err != nil {
+					lost, err = w.lostForGood(ctx, asked, page.Packs[i])
+					if err != nil {
 						return nil, nil, err
 					}
 				}

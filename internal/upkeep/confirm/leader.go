@@ -103,7 +103,8 @@ func (l *Leader) answer(ctx context.Context, q host.VerifyRequest) {
 		if answer == nil || !q.Unread {
 			var err error
 			// Stores that were not waited for have said nothing against the commit.
-			if answer, err = l.ask(ctx, ns, q, &verification); err != nil || ctx.Err() != nil {
+			answer, err = l.ask(ctx, ns, q, &verification)
+			if err != nil || ctx.Err() != nil {
 				answer = nil
 				continue
 			}
@@ -139,7 +140,8 @@ func (l *Leader) readBack(ctx context.Context, ns *clusterpb.Namespace, q host.V
 		return l.asker.soundBeyond(ctx, ns, intents, maps.Clone(read))
 	}
 	began, read := time.Now(), map[packKey]bool{}
-	if unconfirmed, err = l.asker.soundBeyond(ctx, ns, intents, read); q.Ours && unconfirmed == nil && err == nil {
+	unconfirmed, err = l.asker.soundBeyond(ctx, ns, intents, read)
+	if q.Ours && unconfirmed == nil && err == nil {
 		unconfirmed, err = l.asker.soundBeyond(ctx, ns, &pb.ListReferences{Of: pb.ListReferences_OF_OVERRIDDEN, Transaction: q.Transaction}, read)
 	}
 	if unconfirmed == nil && err == nil && ctx.Err() == nil {

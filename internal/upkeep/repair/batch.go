@@ -148,10 +148,12 @@ func (c *batch) name(ctx context.Context, lease *leases.Lease) (named []*task, e
 			t.outcome = &repairpb.Outcome{Kind: repairpb.Outcome_KIND_UNREAD, Error: errs.New(errs.Unavailable, "a lost pack has no place for new shards")}
 			continue
 		}
-		if all += shardBytesOf(t.job); len(named) > 0 && all > lease.Settings.GetMaxStagedBytes()/stagingShare {
+		all += shardBytesOf(t.job)
+		if len(named) > 0 && all > lease.Settings.GetMaxStagedBytes()/stagingShare {
 			break
 		}
-		if named = append(named, t); t.job.Shards[0].Replacement == nil {
+		named = append(named, t)
+		if t.job.Shards[0].Replacement == nil {
 			fresh += shardBytesOf(t.job)
 			id := lease.NextPack()
 			for _, shard := range t.job.Shards {
@@ -236,11 +238,13 @@ func (c *batch) sort() (stored []*task) {
 		case kind == repairpb.Outcome_KIND_STORED:
 			stored = append(stored, t)
 		case kind == repairpb.Outcome_KIND_UNWRITTEN:
-			if elsewhere = append(elsewhere, t.need); !slices.Contains(c.shunned, t.outcome.Store) {
+			elsewhere = append(elsewhere, t.need)
+			if !slices.Contains(c.shunned, t.outcome.Store) {
 				c.shunned = append(c.shunned, t.outcome.Store)
 			}
 		default:
-			if c.tally.fail(1, t.outcome.Error); t.need.Lost {
+			c.tally.fail(1, t.outcome.Error)
+			if t.need.Lost {
 				c.unread = append(c.unread, t.need)
 			}
 		}

@@ -112,7 +112,8 @@ func askStore(ctx context.Context, net *transport.Net, inventory *pb.Inventory) 
 	for names := range slices.Chunk(inventory.Names, store.PromptShards*block.ShardNameBytes) {
 		ctx, cancel := context.WithTimeout(ctx, answerTimeout)
 		some, err := store.NewClient(net).Lacks(ctx, transport.Peer{Node: inventory.Node, Incarnation: inventory.Incarnation}, names)
-		if cancel(); err != nil {
+		cancel()
+		if err != nil {
 			return lacking, err
 		}
 		lacking = append(lacking, some...)
@@ -130,7 +131,8 @@ func inTurns(ctx context.Context, some func() []host.Led, share float64, interva
 			if began := time.Now(); turn(led.Group, led.Progress) {
 				// A store that was silent has cost time, but no work.
 				budget.spend(began, min(time.Since(began), pollInterval).Seconds())
-				if busy = true; !pause(ctx, budget.wait(time.Now())) {
+				busy = true
+				if !pause(ctx, budget.wait(time.Now())) {
 					return
 				}
 			}
@@ -185,11 +187,13 @@ func (q *inquiry) advance(ctx context.Context, c Config, group uint64) (over boo
 	}
 	checked := &pb.Checked{}
 	for _, inventory := range q.check.stores {
-		if q.answered[inventory.Node] = inventory.CrashIndex; inventory.Final && !q.check.doubted {
+		q.answered[inventory.Node] = inventory.CrashIndex
+		if inventory.Final && !q.check.doubted {
 			checked.Stores = append(checked.Stores, inventory)
 		}
 	}
-	if q.check = nil; len(checked.Stores) > 0 {
+	q.check = nil
+	if len(checked.Stores) > 0 {
 		_, err = c.propose(ctx, group, &pb.Command{Op: &pb.Command_Checked{Checked: checked}})
 	}
 	return true, err

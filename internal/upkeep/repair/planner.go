@@ -102,7 +102,8 @@ func (p *planner) run(ctx context.Context) {
 func (p *planner) poll() {
 	current, trouble := map[subject]news{}, map[uint64]uint64{}
 	for _, led := range p.Server.Untidy() {
-		if trouble[led.Group] = led.TroubleIndex; led.TroubleIndex > led.MendedIndex {
+		trouble[led.Group] = led.TroubleIndex
+		if led.TroubleIndex > led.MendedIndex {
 			current[subject{led.Group, false}] = news{troubleIndex: led.TroubleIndex}
 		}
 		if led.FaultyPacks > 0 {
@@ -137,7 +138,8 @@ func (p *planner) step(ctx context.Context) bool {
 	now := time.Now()
 	s, next := p.mostUrgent(now)
 	counting := slices.IndexFunc(p.turns, func(s *search) bool { return s.wantsCount(now) })
-	if p.streak++; counting < 0 {
+	p.streak++
+	if counting < 0 {
 		p.streak = 0
 	}
 	var rank uint32
@@ -158,7 +160,8 @@ func (p *planner) step(ctx context.Context) bool {
 
 func (p *planner) charge(now time.Time, rank uint32, cost time.Duration) {
 	cost = min(cost, longestCharge)
-	if p.scanning.spend(now, cost.Seconds()); ofOutage(rank) {
+	p.scanning.spend(now, cost.Seconds())
+	if ofOutage(rank) {
 		p.outages.spend(now, cost.Seconds())
 	}
 }
@@ -224,13 +227,15 @@ func (p *planner) missesNothing(ctx context.Context, of subject, mine *pb.Inspec
 
 // workPage returns how many jobs it has started.
 func (p *planner) workPage(ctx context.Context, s *search, next *pass) (jobs int) {
-	if next.pages++; next.beganAt.IsZero() {
+	next.pages++
+	if next.beganAt.IsZero() {
 		next.beganAt = time.Now()
 	}
 	page, err := p.inspect(ctx, s.group, &pb.Inspect{
 		From: next.from, Faulty: s.faulty, MostRank: next.rank, Limit: needsPerPage, MostBytes: bytesPerPage,
 	})
-	if next.from, next.scanned = page.GetNext(), len(page.GetNext()) == 0; err != nil {
+	next.from, next.scanned = page.GetNext(), len(page.GetNext()) == 0
+	if err != nil {
 		p.finish(s, next, tally{failed: 1, cause: err})
 		return 0
 	}

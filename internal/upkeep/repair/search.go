@@ -84,7 +84,8 @@ func (s *search) takeCount(found *pb.Inspection, now time.Time) (clean bool) {
 		}
 	}
 	s.counted, s.recount = s.news, true
-	if s.nextCount.putOff(now); found == nil {
+	s.nextCount.putOff(now)
+	if found == nil {
 		return false
 	}
 	clear(s.outstanding)
@@ -92,7 +93,8 @@ func (s *search) takeCount(found *pb.Inspection, now time.Time) (clean bool) {
 		if needs == 0 || s.hopeless[rank] {
 			continue
 		}
-		if s.outstanding[rank] = needs; s.passes[rank] == nil {
+		s.outstanding[rank] = needs
+		if s.passes[rank] == nil {
 			s.passes[rank] = &pass{rank: rank}
 		}
 	}
@@ -121,7 +123,8 @@ func (s *search) takeTally(p *pass, t tally, now time.Time) (stuck bool) {
 	p.tally.made, p.tally.postponed = p.tally.made+t.made, p.tally.postponed+t.postponed
 	p.tally.fail(t.failed, t.cause)
 	s.outstanding[p.rank] -= min(s.outstanding[p.rank], uint64(t.made))
-	if p.pages--; p.pages > 0 || !p.scanned {
+	p.pages--
+	if p.pages > 0 || !p.scanned {
 		return false
 	}
 	stuck = p.tally.made == 0 && p.tally.failed > 0 && p.retry.gap > 0

@@ -196,7 +196,8 @@ func (w *worker) dispatch(ctx context.Context) (waiting, broke bool) {
 		expired := now.After(b.expiresAt)
 		for !blocked && !expired && b.started < len(b.Jobs) {
 			broke = w.budget.wait(now) > 0 || b.Rank >= blocks.RankOutage && w.moveBudget.wait(now) > 0
-			if blocked = broke || !w.hasRoom(b); !blocked {
+			blocked = broke || !w.hasRoom(b)
+			if !blocked {
 				w.start(ctx, b, now)
 			}
 		}
@@ -348,7 +349,8 @@ func (w *worker) fetch(ctx context.Context, group uint64, jobs []*repairpb.Job) 
 	}
 	all := w.Packs.RebuildMany(ctx, group, wanted)
 	for i, rebuilt := range all {
-		if all[i].Shards = nil; rebuilt.Err == nil {
+		all[i].Shards = nil
+		if rebuilt.Err == nil {
 			for _, place := range jobs[i].Places {
 				all[i].Shards = append(all[i].Shards, rebuilt.Shards[place])
 			}

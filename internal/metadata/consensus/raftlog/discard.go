@@ -69,7 +69,8 @@ func (l *Log) voteBytes() int64 { return l.config.SegmentBytes / voteShare }
 
 // makeRoom reports whether a frame that is too long for the current segment can be written, and leave room for votes.
 func (l *Log) makeRoom(bytes int64) (fits bool, err error) {
-	if fits = l.hasSpare(); !fits || bytes <= l.config.SegmentBytes-2*l.voteBytes() {
+	fits = l.hasSpare()
+	if !fits || bytes <= l.config.SegmentBytes-2*l.voteBytes() {
 		return fits, nil
 	}
 	// It takes a segment by itself, and may make that grow.

@@ -130,7 +130,8 @@ func (l *Log) makeSpare() (again bool, err error) {
 		}
 	}
 	// Some file systems find that they are full only now. The file holds nothing, and is not used.
-	if err = errors.Join(err, f.Sync(), f.Close()); err != nil {
+	err = errors.Join(err, f.Sync(), f.Close())
+	if err != nil {
 		return errs.NoRoom(err), errors.Join(err, fs.Remove(path))
 	}
 	l.spares.add(path)

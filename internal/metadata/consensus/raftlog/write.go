@@ -47,7 +47,8 @@ func (l *Log) writeLoop() {
 		l.queueMu.Lock()
 		requests, l.queue = l.queue, requests[:0]
 		l.queueMu.Unlock()
-		if requests = waiting.nextFrame(requests, l.config.SegmentBytes/4); len(requests) > 0 {
+		requests = waiting.nextFrame(requests, l.config.SegmentBytes/4)
+		if len(requests) > 0 {
 			requests = l.discard(requests)
 			err := l.unlessFailed(func() error { return l.serve(requests) })
 			for _, r := range requests {
@@ -68,7 +69,8 @@ func (l *Log) writeLoop() {
 func (l *Log) unlessFailed(step func() error) error {
 	err := l.failure()
 	if err == nil {
-		if err = step(); err != nil {
+		err = step()
+		if err != nil {
 			// A write that Close cut short must be the last too, or the log would have a gap.
 			cause := err
 			if errors.Is(err, ErrClosed) {
@@ -88,7 +90,8 @@ func (l *Log) serve(requests []request) error {
 	for _, r := range requests {
 		if r.update != nil {
 			var err error
-			if frame, err = l.appendUpdate(frame, r); err != nil {
+			frame, err = l.appendUpdate(frame, r)
+			if err != nil {
 				return err
 			}
 			mustSync = true
