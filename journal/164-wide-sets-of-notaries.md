@@ -1,6 +1,6 @@
 # 164. Wide sets of notaries, and a clock that stops
 
-> **Superseded** by [strict sets](bug-old-voter-old-notary.md), which hold every commit.
+> **Superseded** in part by [strict sets](bug-old-voter-old-notary.md), which hold every commit. Wide sets are no longer chosen.
 
 ## The problem
 
