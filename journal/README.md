@@ -14,7 +14,7 @@ This index has the main decisions that stand. The other entries are refinements,
 | The namespace's log gates every pack, and gives the proof for erasing it. | [2](02-how-others-gate-and-collect.md), [9](09-the-gate.md) |
 | An answer is true, or says that it does not know. | [10](10-true-answers.md) |
 | A node's groups share one log file and one sync. | [4](04-many-groups-one-log.md) |
-| The namespace's state machine is made of small parts. | [345](345-splitting-the-namespace.md) |
+| The namespace's state machine and consensus are made of small parts, with plain names. | [345](345-splitting-the-namespace.md), [330](330-the-parts-of-consensus.md), [360](360-plain-words.md) |
 | A few watchers judge each node, and pass the map on. | [7](07-members-and-the-map.md) |
 
 ## Commits and history
@@ -62,7 +62,7 @@ This index has the main decisions that stand. The other entries are refinements,
 | Admission follows the delay, for each access key and namespace. | [62](62-admission.md) |
 | A slow node marks itself, and work goes round it. | [255](255-a-node-that-limps.md) |
 | Quotas and the cap on staged bytes bound a lab, but not one job's size. | [183](183-quotas.md), [215](215-a-version-of-any-size.md), [216](216-the-largest-first.md) |
-| The runs behind the manual's figures. | [315](315-the-figures-a-fourth-time.md), [266](266-the-target.md) |
+| The runs behind the manual's figures. | [315](315-the-figures-a-fourth-time.md), [266](266-the-target.md), [359](359-where-the-time-goes.md) |
 
 ## Doors and clients
 
