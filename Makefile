@@ -11,7 +11,7 @@ install = @tool=.tools/$(notdir $(firstword $(subst @, ,$(1)))); \
 	go version -m $$tool 2>/dev/null | awk '$$1 == "mod" { print $$3 }' | grep -qxF $(lastword $(subst @, ,$(1))) || \
 	{ echo go install $(1); GOBIN="$(CURDIR)/.tools" go install $(1); }
 
-.PHONY: test test-build shiftable-build race-build test-tools old-builds test-namespace test-histories test-lab test-packages test-race test-faults test-clusters test-cases
+.PHONY: test test-build shiftable-build race-build test-tools old-builds test-namespace test-histories test-lab test-packages test-race test-faults test-clusters
 .PHONY: build quick faults promise-check fuzz simulate mutants ordeal model seeds soak bench scale-bench peers lint alerts proto profile reference demo clean
 
 VERSION ?= $(shell git describe --tags --always --dirty 2>/dev/null)
@@ -34,7 +34,7 @@ quick:
 test:
 	scripts/need-spin.sh && scripts/need-etcd.sh
 	scripts/stages.sh '~lint' '~model' '~old-builds' '~shiftable-build' '~test-namespace' '~test-histories' '~test-lab' \
-		build+test-build+race-build test-packages+test-tools test-race test-faults+test-clusters test-cases
+		build+test-build+race-build test-packages+test-tools test-race test-faults+test-clusters
 
 CORES = $(shell nproc)
 # No time-out of `go test` is to end a sound run on a slow host. It is there for the stacks of one that hangs.
@@ -94,11 +94,7 @@ test-faults:
 # Each package bounds its own clusters. The longest start first, so that the others do not end long before them.
 LONGEST = ./test/ordeal ./test/endtoend ./test/upgrade ./test/python ./test/healing
 test-clusters:
-	scripts/in-memory.sh $(TEST) -count=1 -p 3 $(LONGEST) $(call but,./test/...,$(FAULTS) ./test/cases)
-
-# Some scripts of open bugs overload their clusters on purpose.
-test-cases:
-	$(TEST) -count=1 ./test/cases
+	scripts/in-memory.sh $(TEST) -count=1 -p 3 $(LONGEST) $(call but,./test/...,$(FAULTS))
 
 # The tests of healing, one at a time and under the whole of publish.json. LOAD should be at least half of what
 # `varve-lab load workloads/publish.json --find-max` finds on this machine. RUN picks tests by name.

@@ -314,3 +314,11 @@ def test_a_recursive_cat_gives_a_folders_files(client, fs, ns, ref):
     assert fs.cat(f"{ns}{ref}/june", recursive=True) == fs.cat(ns + ref, recursive=True) == files
     with pytest.raises(FileNotFoundError):
         fs.cat(f"{ns}{ref}/july", recursive=True)
+
+
+@pytest.mark.xfail(reason="lightnings-csv-logger-misses-its-folder", raises=AssertionError, strict=True)
+def test_a_folder_is_there_once_it_has_been_made(ns):
+    """Lightning's CSVLogger asks just this before it saves a module's hyperparameters."""
+    fs = fsspec.filesystem("varve")
+    fs.makedirs(f"{ns}/lightning_logs/version_0", exist_ok=True)
+    assert fs.isdir(f"{ns}/lightning_logs/version_0")

@@ -70,7 +70,7 @@ func TestTheLibraryAndTheExamples(t *testing.T) {
 	p := install(t, harness.Start(t, harness.Options{Nodes: 4, ServeArgs: []string{"--txn-ttl", "5m"}}))
 	runs := map[string][]string{
 		"lint":   {"-m", "ruff", "check", "--no-cache", ".", "../examples", "../lab", "../test"},
-		"format": {"-m", "ruff", "format", "--check", "--no-cache", ".", "../examples", "../lab/bench", "../test/cases"},
+		"format": {"-m", "ruff", "format", "--check", "--no-cache", ".", "../examples", "../lab/bench"},
 		"types":  {"-m", "mypy", "--cache-dir", t.TempDir()},
 	}
 	files, err := filepath.Glob("../../python/tests/test_*.py")

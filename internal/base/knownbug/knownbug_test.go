@@ -4,9 +4,7 @@ import (
 	"bytes"
 	"io/fs"
 	"os"
-	"path"
 	"regexp"
-	"strings"
 	"testing"
 
 	"github.com/bmatcuk/doublestar/v4"
@@ -21,20 +19,14 @@ func TestEveryOpenBugHasALineInTheREADME(t *testing.T) {
 		}
 		return text
 	}
-	files, err := doublestar.Glob(repository, "{{client,internal,lab,test}/**/*_test.go,test/cases/testdata/*-*.py}")
+	files, err := doublestar.Glob(repository, "{{client,internal,lab,test}/**/*_test.go,python/tests/*.py}")
 	if err != nil || len(files) == 0 {
 		t.Fatalf("there are %d tests: %v", len(files), err)
 	}
-	readme, mark := read("README.md"), regexp.MustCompile(`knownbug\.Expect\w*\([\w.]+, "([^"]+)"`)
+	readme, mark := read("README.md"), regexp.MustCompile(`(?:knownbug\.Expect\w*\([\w.]+, |xfail\(reason=)"([^"]+)"`)
 	for _, file := range files {
-		var bugs []string
-		if script, is := strings.CutSuffix(path.Base(file), ".py"); is {
-			bugs = append(bugs, script)
-		}
 		for _, found := range mark.FindAllSubmatch(read(file), -1) {
-			bugs = append(bugs, string(found[1]))
-		}
-		for _, bug := range bugs {
+			bug := string(found[1])
 			if !bytes.Contains(readme, []byte("`"+bug+"`")) {
 				t.Errorf("%s expects the bug %s, which the README does not name", file, bug)
 			}

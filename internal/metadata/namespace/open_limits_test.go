@@ -5,6 +5,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/leases"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -73,6 +74,20 @@ func TestOneKeyLeavesHoldsAndTransactionsToOthers(t *testing.T) {
 		b.wantCode(begin(write, "writer"), "")
 		b.wantVersion(b.commit(put("a", "x")), 1)
 	}
+}
+
+// workloads/hot.json abandons 52 transactions a second, and a gateway gives each an hour unless it is told otherwise.
+func TestAJobThatAbandonsTransactionsCanGoOnBeginningThem(t *testing.T) {
+	const abandonedPerSecond, seconds, usualLifeMs = 52, 300, 3600_000
+	b := newRig(t)
+	var refusal *errs.Error
+	for begun := 0; begun < abandonedPerSecond*seconds && refusal == nil; begun++ {
+		b.nowMs += 1000 / abandonedPerSecond
+		begin := &pb.Begin{Kind: pb.Transaction_KIND_LONG, Holder: "job", LifeMs: usualLifeMs}
+		refusal = b.apply(&pb.Command{Request: b.newID(), Op: &pb.Command_Begin{Begin: begin}}).Error
+	}
+	b.wantVersion(b.commit(put("a", "x")), 1)
+	knownbug.Expect(t, "abandoned-transactions-stop-the-hot-job", refusal.GetCode() == errs.Overloaded, "within five minutes the job's access key has no place left")
 }
 
 func TestOneKeysStagingLeavesRoomForSmallWrites(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/blocks"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -179,6 +180,30 @@ func TestANewNodeIsOwedAboutItsShareOnce(t *testing.T) {
 		}
 	}
 	b.wantNeeds("0 wait")
+}
+
+func TestAZoneThatRepairHasEmptiedIsOwedItsShareOnItsReturn(t *testing.T) {
+	b, sets := rigWithEveryCopyset(t)
+	zone := []uint32{4, 8, 12}
+	for _, node := range zone {
+		b.news(node, declareDead)
+	}
+	b.lease = b.openLease()
+	needs := b.inspect().Needs
+	if len(needs) != sets*3/4 {
+		t.Fatalf("%d of %d packs need repair", len(needs), sets)
+	}
+	for _, need := range needs {
+		takes := func(node uint32) bool { return b.replace(need.Pack, need.Shards[0], node) == "" }
+		if !slices.ContainsFunc([]uint32{1, 2, 3}, takes) {
+			t.Fatalf("no other zone takes a copy of %v", need.Pack)
+		}
+	}
+	b.wantNeeds("0 wait")
+	for _, node := range zone {
+		b.tell(node, 1, false)
+	}
+	knownbug.Expect(t, "zone-away-strands-capacity", len(b.inspect().Needs) == 0, "the zone's stores are back and empty, and are owed no shard")
 }
 
 func TestANewNodeIsOwedOnlyAShareOfItsCell(t *testing.T) {
