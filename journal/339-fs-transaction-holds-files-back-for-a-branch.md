@@ -31,3 +31,11 @@ To remember made folders in the file system was weighed and left: `fsspec.open` 
 `TensorBoardLogger` works, and so does `save_hyperparameters(logger=False)`.
 
 **Tests.** `python/tests/test_held_files.py`.
+
+**What a tester then found.** Threads that raced the block's end, fsspec's three caches, 2,500 files and half-written files did no harm. Three things did, and each now has a test:
+
+| what happened | the fix |
+| --- | --- |
+| A forked child closed a file that its parent had opened in the block. The close succeeded, and the file went into the child's copy of the list, which nobody sends. | `HeldFiles.add` refuses any other process. |
+| A forked child that left the block, or ended, removed the temporary folder. The parent's block then failed. | Only the process that made the folder removes it. |
+| The branch or transaction was committed from within the block. That made a version with its other files and without the held ones, and only then did the block fail. | `Transaction.commit` refuses while its process holds files for it. Another process's commit cannot know of them, as of any write that is still on its way. |

@@ -14,3 +14,16 @@ Found by: an independent tester (a model) of public bug reports.
 With no `DownloadConfig`, `datasets` 5.3.0 asks no file system for a tag when it downloads, and is stale over s3fs too.
 
 **Test.** `test_info_tells_that_a_file_has_changed`. `datasets` 5.3.0 itself was run by hand, on a namespace and on a branch.
+
+**Why no file system can mend the plain call.** A second tester replaced a table between two loads, with `datasets` 5.3.0:
+
+| `load_dataset` | `varve://` | s3fs | `memory://` |
+| --- | --- | --- | --- |
+| plain | old rows | old rows | old rows |
+| with a `DownloadConfig` | new | new | old rows |
+| with `streaming=True` | new | new | new |
+| with `download_mode="force_redownload"` | new | new | an error |
+
+The builder's own `DownloadConfig` has `use_etag=False`. With that, `get_from_cache` returns the copy that it has under the URL before it calls the file system.
+The URL is a name that `glob` gave. Only a `glob` that answered with `tiles@v7/…` could change it, and every program that takes the folder off such a name, or writes to it, would break.
+So it is listed where the promises end.

@@ -17,3 +17,5 @@ The caches check it in `open`, `open_many` and `cat_ranges`, and pass it on in `
 **Cost.** None.
 
 **Tests.** `test_no_file_is_read_by_a_name_with_a_final_slash`, and the three after it in `python/tests/test_final_slashes.py`.
+
+**A pattern.** `fsspec.open_files("varve://tiles/mod*/")` still read the file `model`, since fsspec strips the slash before it globs. `_gather` now marks the matches of such a pattern too.

@@ -139,6 +139,7 @@ def test_fsspec_opens_no_url_with_a_final_slash_for_reading(client: Client, ns: 
         lambda: fsspec.open(url, mode),
         lambda: pickle.loads(pickle.dumps(fsspec.open(url, mode))),
         lambda: fsspec.open_files(url, mode),
+        lambda: fsspec.open_files(url.replace("model/", "mod*/"), mode),
         lambda: fsspec.open_files([url.replace("model/", "model"), url], mode),
     ):
         with pytest.raises(FileNotFoundError), opener():

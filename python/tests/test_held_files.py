@@ -1,5 +1,8 @@
 """A library may wrap its writes in `fs.transaction`, though it has been given a branch's address or a transaction's."""
 
+import gc
+import multiprocessing
+import os
 import pickle
 import tempfile
 from collections.abc import Callable
@@ -133,3 +136,39 @@ def test_no_local_copy_is_left(fs: Any, top: str, tmp_path: Path, monkeypatch: p
         if fails:
             raise ZeroDivisionError
     assert not list(tmp_path.iterdir())
+
+
+@pytest.mark.filterwarnings("ignore:.*fork:DeprecationWarning")
+def test_a_forked_child_that_leaves_the_block_spares_the_files(client: Client, fs: Any, top: str) -> None:
+    with fs.transaction:
+        fs.pipe(f"{top}/a", b"new")
+        if child := os.fork():
+            os.waitpid(child, 0)
+    if not child:
+        gc.collect()
+        os._exit(0)
+    assert contents(client, top) == {"a": b"new"}
+
+
+@pytest.mark.filterwarnings("ignore:.*fork:DeprecationWarning")
+def test_a_forked_child_is_not_told_that_its_close_has_saved_a_file(client: Client, fs: Any, top: str) -> None:
+    def finish() -> None:
+        file.write(b", and the child's")
+        with pytest.raises(varve.Invalid, match="forked"):
+            file.close()
+
+    with fs.transaction, fs.open(f"{top}/a", "wb") as file:
+        file.write(b"the parent's")
+        child = multiprocessing.get_context("fork").Process(target=finish)
+        child.start()
+        child.join()
+    assert (child.exitcode, contents(client, top)) == (0, {"a": b"the parent's"})
+
+
+def test_nothing_commits_without_the_files_that_are_held_for_it(client: Client, fs: Any, ns: str, top: str) -> None:
+    with fs.transaction:
+        fs.pipe(f"{top}/b", b"new")
+        with pytest.raises(varve.Invalid, match="holds back"):
+            client.join(top).commit()
+    client.join(top).commit()
+    assert contents(client, ns) == {"a": b"old", "b": b"new"}

@@ -122,6 +122,17 @@ def test_what_is_moved_to_where_it_lies_stays(client: Client, fs: Any, ns: str) 
     assert contents(client, ns) == {"d/a": b"1"}
 
 
+@pytest.mark.parametrize("call", ["mv", "cp"])
+def test_a_pattern_that_matches_only_its_target_is_that_place(client: Client, fs: Any, ns: str, call: str) -> None:
+    files = {"june/a": b"1", "june/raw/b": b"2", "may/c": b"3"}
+    client.publish(ns, [Put(*file) for file in files.items()])
+    for source in f"{ns}/j*", [f"varve://{ns}/j*"], f"{ns}/j*/":
+        getattr(fs, call)(source, f"{ns}/june/", recursive=True)
+        assert contents(client, ns) == files, source
+    getattr(fs, call)(f"{ns}/*", f"{ns}/june", recursive=True)
+    assert contents(client, ns).items() >= {f"june/{path}": data for path, data in files.items()}.items()
+
+
 def test_a_file_is_not_the_folder_of_its_name(client: Client, fs: Any, ns: str) -> None:
     client.put(f"{ns}/a", b"1")
     fs.mv(f"{ns}/a", f"{ns}/a/")

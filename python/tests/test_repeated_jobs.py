@@ -104,7 +104,7 @@ def go_on_after_a_refusal(client: Client, fs: Any, ns: str) -> None:
     fs.mv(f"{ns}/drafts/a", f"{ns}/final")
 
 
-JOBS_OF_FSSPEC: dict[str, Callable[[Client, Any, str], None]] = {
+JOBS_OF_FSSPEC: dict[str, Callable[[Client, Any, str], object]] = {
     "read first": read_first,
     "go on after a refusal": go_on_after_a_refusal,
     "rm a file recursively": lambda client, fs, ns: fs.rm(f"{ns}/config", recursive=True),
@@ -112,7 +112,19 @@ JOBS_OF_FSSPEC: dict[str, Callable[[Client, Any, str], None]] = {
     "mv a folder": lambda client, fs, ns: fs.mv(f"{ns}/drafts", f"{ns}/final", recursive=True),
     "mv into a folder": lambda client, fs, ns: fs.mv(f"{ns}/drafts/a", f"{ns}/final/"),
     "cp_file": lambda client, fs, ns: fs.cp_file(f"{ns}/drafts/a", f"{ns}/final"),
+    "cp and rm": lambda client, fs, ns: (fs.cp(f"{ns}/drafts/a", f"{ns}/final"), fs.rm(f"{ns}/drafts/a")),
     "touch": lambda client, fs, ns: fs.touch(f"{ns}/done"),
+}
+LEFT_BY = {
+    "read first": "config other result",
+    "go on after a refusal": "config final",
+    "rm a file recursively": "drafts/a",
+    "mv a pattern": "config final/a",
+    "mv a folder": "config final/a",
+    "mv into a folder": "config final/a",
+    "cp_file": "config drafts/a final",
+    "cp and rm": "config final",
+    "touch": "config done drafts/a",
 }
 
 
@@ -129,6 +141,7 @@ def test_a_job_is_replayed_until_its_base_expires_and_is_then_told_its_version(c
 
     made = run()
     assert run() == made
+    assert fs.find(ns) == [f"{ns}/{path}" for path in LEFT_BY[job].split()]
     for _ in range(5):
         client.put(f"{ns}/later", b"")
     eventually(lambda: client.namespace(ns).oldest > made)

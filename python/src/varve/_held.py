@@ -4,8 +4,11 @@ Libraries such as PyTorch Lightning wrap each file that they save in one, wherev
 not take a write out of a branch. So these files wait on this machine, and go there as one write when the block ends well.
 """
 
+import os
+import shutil
 import tempfile
 import threading
+import weakref
 from collections.abc import Sequence
 from dataclasses import replace
 from pathlib import Path
@@ -15,16 +18,25 @@ from .address import Address
 from .changes import Put
 from .errors import Invalid
 
+#: For each folder of held files, the process that owns it, and the branch or the transaction that they go to.
+_folders: dict[str, tuple[int, str]] = {}
+
 
 class HeldFiles:
     def __init__(self, to: Address) -> None:
         self.to = to
-        self._folder = tempfile.TemporaryDirectory(prefix="varve-held-")
+        self._folder, self._pid = tempfile.mkdtemp(prefix="varve-held-"), os.getpid()
+        _folders[self._folder] = self._pid, to.host
+        self._remove_folder = weakref.finalize(self, _remove, self._folder)
         self._puts: dict[str, Put] = {}
         self._lock, self._ended = threading.Lock(), False
 
     def add(self, puts: Sequence[Put]) -> None:
         """Takes all of them, or none. A file that replaces an earlier one takes over its condition."""
+        if self._pid != os.getpid():
+            raise Invalid(
+                "a forked child cannot add to the files that its parent's fs.transaction holds back; nothing was applied"
+            )
         if len({put.path for put in puts}) < len(puts):
             raise Invalid("one call cannot write a path twice; nothing was applied")
         with self._lock, prepare(puts) as items:
@@ -39,7 +51,7 @@ class HeldFiles:
 
     def _copy(self, item: Item) -> Path:
         """The caller may change or delete its source as soon as its call returns."""
-        with tempfile.NamedTemporaryFile(dir=self._folder.name, delete=False) as copy:
+        with tempfile.NamedTemporaryFile(dir=self._folder, delete=False) as copy:
             for chunk in item.chunks():
                 copy.write(chunk)
         return Path(copy.name)
@@ -62,7 +74,20 @@ class HeldFiles:
 
     def close(self) -> None:
         self.end()
-        self._folder.cleanup()
+        self._remove_folder()
+
+
+def _remove(folder: str) -> None:
+    """A forked child comes here too when it ends, while its parent still needs the files."""
+    owner, _ = _folders.pop(folder)
+    if owner == os.getpid():
+        shutil.rmtree(folder, ignore_errors=True)
+
+
+def check_none_held(host: str) -> None:
+    """A commit from within the block would make a version without files whose writes have succeeded."""
+    if (os.getpid(), host) in list(_folders.values()):
+        raise Invalid(f"nothing was committed, since fs.transaction holds back files for {host}; commit it after that block")
 
 
 def just_ended() -> Invalid:

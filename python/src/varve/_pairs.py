@@ -42,6 +42,8 @@ def _places(
     fs: Any, source: str | list[Any], sources: list[str], to_fs: Any, to: str, recursive: bool, maxdepth: int | None, reach: Reach
 ) -> list[str]:
     top = to_fs._strip_protocol(to).rstrip("/")
+    if fs is to_fs and _matches_only_folder(fs, source, sources, top):
+        return sources
     if isinstance(source, list):
         # fsspec would drop the inner folders of a folder in a list, and so scatter the chunks of an array.
         folders = set(sources) & {path.rpartition("/")[0] for path in sources}
@@ -59,6 +61,14 @@ def _places(
         base = name
     top = place_of(fs, source, to_fs, to)
     return [top if path == base else f"{top}/{path[len(base) :].removeprefix('/')}" for path in sources]
+
+
+def _matches_only_folder(fs: Any, source: str | list[Any], sources: list[str], folder: str) -> bool:
+    """Such a pattern is one more spelling of that folder."""
+    if not sources or not all(f"{path}/".startswith(f"{folder}/") for path in sources):
+        return False
+    patterns = [pattern_of(fs, name, Reach.LOOSE) for name in names_in(fs, source)]
+    return all(pattern is not None and fs.glob(pattern) == [folder] for pattern in patterns) and bool(fs.isdir(folder))
 
 
 def _below(top: str, match: str, pattern: str) -> str:

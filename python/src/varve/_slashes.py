@@ -1,5 +1,6 @@
 """`fsspec.open` and fsspec's layers drop a final slash, so what meant a folder would come to mean the file of its name."""
 
+import re
 import sys
 from collections.abc import Callable
 from functools import wraps
@@ -8,7 +9,7 @@ from typing import Any
 import fsspec.core
 from fsspec.implementations.cached import CachingFileSystem, SimpleCacheFileSystem
 from fsspec.implementations.dirfs import DirFileSystem
-from fsspec.utils import stringify_path
+from fsspec.utils import glob_translate, stringify_path
 
 from . import _caches  # noqa: F401 (its `open` comes beneath this one)
 from ._copies import varve_beneath
@@ -39,8 +40,10 @@ def _gather(files: Any, *arguments: Any, **options: Any) -> None:
     urls = caller.f_locals["urlpath"]
     links = [link for url in ([urls] if is_one(urls) else urls) for link in stringify_path(url).split("::")]
     folders = {link.split("://", 1)[-1].rstrip("/"): link for link in links if means_folder(link)}
+    # A writer's star stands for a number, and its folder may have been taken for one of numbered files.
+    patterns = [] if _writes(files.mode) else [glob_translate(name) for name in folders if "*" in name]
     for file in files:
-        if file.path not in folders:  # A writer's may also have been taken for a folder of numbered files.
+        if file.path not in folders and not any(re.match(pattern, file.path) for pattern in patterns):
             continue
         if _writes(files.mode):
             check_no_folder_meant(folders[file.path])

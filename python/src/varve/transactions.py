@@ -6,6 +6,7 @@ from dataclasses import replace
 from types import TracebackType
 from typing import Any, Literal
 
+from ._held import check_none_held
 from ._leases import Lease
 from ._session import Message
 from ._writers import check_all_closed, raise_if_dropped
@@ -129,6 +130,7 @@ class Transaction(Lease):
         what the transaction sees there, unless it wrote one on a condition, and "theirs" leaves them as they are now.
         """
         raise_if_dropped()
+        check_none_held(self._address.host)
         if self._address.in_transaction:
             check_all_closed(self._address.host)
         side = on_conflict or self._on_conflict
