@@ -3,6 +3,7 @@ package node_test
 import (
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -36,6 +37,29 @@ func TestAVoterThatLagsIsInNoMargin(t *testing.T) {
 	}
 	release()
 	g.await("a voter can be lost again", func() bool { return g.groupMargin(c).Losses == 1 })
+}
+
+// The follower never has the commits of a tick ago, since its syncs take longer than that. But it falls no further behind.
+func TestAVoterWithASomewhatSlowDiskCountsInTheMargin(t *testing.T) {
+	g := newBusyGroup(t, time.Hour, 32<<20, "")
+	c := g.client(g.leader)
+	var slowSyncs atomic.Int32
+	g.follower.FS.(*disktest.FS).SetHook(func(op disktest.Op, path string) error {
+		if op == disktest.Sync && strings.HasPrefix(path, "/node/meta/log/") && t.Context().Err() == nil {
+			time.Sleep(120 * time.Millisecond)
+			slowSyncs.Add(1)
+		}
+		return nil
+	})
+	g.await("the slow syncs have begun", func() bool { return slowSyncs.Load() > 1 })
+	countedSince := slowSyncs.Load()
+	g.await("the follower counts all through eight syncs", func() bool {
+		verdict, _ := c.OkToStop(t.Context(), g.leader.Name)
+		if !verdict.OK || g.groupMargin(c).Losses != 1 {
+			countedSince = slowSyncs.Load()
+		}
+		return slowSyncs.Load()-countedSince >= 8
+	})
 }
 
 func TestAGroupHasNoMajorityWithOneVoterDownAndOneStoppedByDamage(t *testing.T) {

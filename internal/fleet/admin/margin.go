@@ -19,12 +19,12 @@ func voterMargin(voters, keepPace []uint64, runs func(voter uint64) bool) (losse
 }
 
 // leading describes a leader for its node's report. It names the voters only if one of them lags, since a node may lead
-// thousands of groups. One that has only just been elected has not looked at its followers yet.
+// thousands of groups. One that has only just been elected cannot tell yet.
 func leading(group uint64, status consensus.Status) *fleetpb.Replica {
 	leader := &fleetpb.Replica{Group: group, Id: uint64(status.Self), Term: status.Term}
-	lags := func(voter consensus.ReplicaID) bool { return !slices.Contains(status.CaughtUp, voter) }
-	if len(status.CaughtUp) > 0 && slices.ContainsFunc(status.Voters, lags) {
-		leader.Voters, leader.CaughtUp = numbers(status.Voters), numbers(status.CaughtUp)
+	lags := func(voter consensus.ReplicaID) bool { return !slices.Contains(status.InStep, voter) }
+	if !status.JustElected && slices.ContainsFunc(status.Voters, lags) {
+		leader.Voters, leader.CaughtUp = numbers(status.Voters), numbers(status.InStep)
 	}
 	return leader
 }

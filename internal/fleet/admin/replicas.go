@@ -65,7 +65,7 @@ func replicasOf(groups *consensus.Host) *fleetpb.Replicas {
 		}
 		replica := &fleetpb.Replica{Group: group, Id: uint64(status.Self), Term: status.Term}
 		if status.Leader == status.Self {
-			replica.Voters, replica.CaughtUp = numbers(status.Voters), numbers(status.CaughtUp)
+			replica.Voters, replica.CaughtUp = numbers(status.Voters), numbers(status.InStep)
 			replica.Notaries = numbers(status.Notaries)
 		}
 		replicas.Replicas = append(replicas.Replicas, replica)

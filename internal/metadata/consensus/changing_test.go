@@ -286,3 +286,16 @@ func TestAStillStageKeepsItsLeaderWhileALearnerIsSlow(t *testing.T) {
 	s.nodes[4].fs.SetHook(slowSyncs("", 100*time.Millisecond))
 	s.addLearner(4, id(4))
 }
+
+// Until its first tick a leader counts only itself, which must not be taken for a lost majority.
+func TestANewLeaderSaysThatItHasYetToFindItsFollowersInStep(t *testing.T) {
+	s := newStillStage(t, 3, 1, 2, 3)
+	if status := s.status(1, 1); len(status.InStep) < 3 && !status.JustElected {
+		t.Errorf("a new leader has only %v in step, and takes that for certain", status.InStep)
+	}
+	s.inside(1, func(r *replica) { r.host.loop.tick() })
+	s.eventually("it has found them", func() bool {
+		status := s.status(1, 1)
+		return len(status.InStep) == 3 && !status.JustElected
+	})
+}

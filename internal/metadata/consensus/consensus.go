@@ -128,6 +128,11 @@ type Status struct {
 	CaughtUp         []ReplicaID // on the leader: itself, and those that answer and keep pace
 	Fed              uint64      // on the leader: it rises for as long as a learner is catching up
 	Idle             bool
+	// InStep has CaughtUp, and those that get each commit within an election's time. A slow disk keeps a busy group's follower
+	// out of CaughtUp for good, and yet the group could go on with it at once.
+	InStep []ReplicaID
+	// JustElected says of a leader that its followers have had too little time to get in step.
+	JustElected bool
 	// Incoming and Outgoing are the two voters that share a vote, or 0.
 	Incoming, Outgoing ReplicaID
 	// Unaided says of a leader that no other voter is about to apply what it has committed: each is away, lacks entries, or has very much to apply.

@@ -307,7 +307,7 @@ func (h *Host) Status(group uint64) (Status, bool) {
 	status.Origin, status.LacksCommits = ReplicaID(r.origin()), r.lacksNoted.Load()
 	status.Stopped = cmp.Or(r.stopped(), h.stopped())
 	if status.Stopped != nil {
-		status.Leader, status.CaughtUp = 0, nil
+		status.Leader, status.CaughtUp, status.InStep = 0, nil, nil
 	}
 	return status, true
 }

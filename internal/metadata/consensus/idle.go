@@ -226,6 +226,10 @@ func (r *replica) tickLeader() {
 	if !slices.Equal(s.caughtUp, r.caughtUp) {
 		r.caughtUp = slices.Clone(s.caughtUp)
 	}
+	r.inStep, r.graceTicks = s.inStep, max(r.graceTicks-1, 0)
+	if !s.outOfStep {
+		r.graceTicks = 0
+	}
 	if s.catchingUp || r.busy() || r.outage.ticks > 0 || r.seen.Index < r.last || r.raft.BasicStatus().LeadTransferee != 0 {
 		r.quietTicks = 0
 		return
@@ -248,6 +252,8 @@ func (r *replica) tickLeader() {
 // survey is how the followers stand at one tick.
 type survey struct {
 	caughtUp, absent []ReplicaID
+	inStep           []ReplicaID
+	outOfStep        bool   // one that is there is not in step
 	catchingUp       bool   // one that is there lacks something
 	aided            bool   // a voter has the commits, and will soon have applied them
 	restless         bool   // one that is there has not agreed to go idle
@@ -259,7 +265,7 @@ func (r *replica) survey() (s survey) {
 	r.raft.WithProgress(func(number uint64, _ raft.ProgressType, p tracker.Progress) {
 		id := ReplicaID(number)
 		if id == r.id {
-			s.caughtUp = append(s.caughtUp, id)
+			s.caughtUp, s.inStep = append(s.caughtUp, id), append(s.inStep, id)
 			return
 		}
 		f := r.follower(id)
@@ -268,6 +274,7 @@ func (r *replica) survey() (s survey) {
 		streaming := f.snapshot.cancel != nil
 		if r.isAbsent(id, f) {
 			s.absent, f.absentAt, f.snapshot.pace = append(s.absent, id), r.host.loop.ticks, pace{}
+			f.lap = lap{} // Its last lap says nothing of what it will have missed.
 			return
 		}
 		s.restless = s.restless || !f.idle
@@ -276,6 +283,9 @@ func (r *replica) survey() (s survey) {
 		lapped := f.lap.tick(p.Match, r.commit)
 		if p.State == tracker.StateReplicate && (p.Match >= r.tickCommit || lapped) {
 			f.snapshot.pace = pace{}
+			s.inStep = append(s.inStep, id)
+		} else {
+			s.outOfStep = true
 		}
 		if p.State == tracker.StateReplicate && (p.Match >= r.tickCommit || p.IsLearner && lapped) {
 			s.caughtUp = append(s.caughtUp, id)

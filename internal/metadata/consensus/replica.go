@@ -86,7 +86,10 @@ type replica struct {
 	checks    crossCheck
 	followers map[ReplicaID]*follower
 	caughtUp  []ReplicaID
+	inStep    []ReplicaID
 	unaided   bool
+	// graceTicks are what a new leader's followers have left to get in step.
+	graceTicks int
 	// offeredTerm is the last that a leader has asked it to take over in.
 	offeredTerm uint64
 	idleness
@@ -341,6 +344,7 @@ func (r *replica) observe(ready *raft.Ready) {
 			r.host.elections.Add(1)
 		}
 		r.caughtUp, r.outage.told = []ReplicaID{r.id}, false
+		r.inStep, r.graceTicks = r.caughtUp, electionTicks
 	}
 }
 
@@ -361,6 +365,7 @@ func (r *replica) steppedDown() {
 	r.cancelSnapshots()
 	clear(r.followers)
 	r.caughtUp, r.unaided, r.quietTicks, r.silentTicks = nil, false, 0, 0
+	r.inStep, r.graceTicks = nil, 0
 	r.wanted.Store(0)
 }
 
@@ -379,14 +384,17 @@ func (r *replica) step(m *raftpb.Message) {
 
 // publish needs no lock to compare, since only the loop writes these.
 func (r *replica) publish() {
-	if s := &r.status; s.Commit == r.commit && s.Leader == r.leader && s.Term == r.term && s.Idle == r.idle && s.Unaided == r.unaided &&
-		len(s.CaughtUp) == len(r.caughtUp) && (len(r.caughtUp) == 0 || &s.CaughtUp[0] == &r.caughtUp[0]) {
+	s, justElected := &r.status, r.graceTicks > 0
+	sameRole := s.Leader == r.leader && s.Term == r.term && s.Idle == r.idle && s.JustElected == justElected
+	sameFollowers := s.Unaided == r.unaided && slices.Equal(s.CaughtUp, r.caughtUp) && slices.Equal(s.InStep, r.inStep)
+	if s.Commit == r.commit && sameRole && sameFollowers {
 		return
 	}
 	r.statusMu.Lock()
 	defer r.statusMu.Unlock()
 	r.status.Leader, r.status.Term, r.status.Idle, r.status.CaughtUp = r.leader, r.term, r.idle, r.caughtUp
 	r.status.Commit, r.status.Unaided = r.commit, r.unaided
+	r.status.InStep, r.status.JustElected = r.inStep, justElected
 }
 
 func (r *replica) publishMembers() {
