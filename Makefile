@@ -33,8 +33,8 @@ quick:
 # The others must not starve each other, nor meet the compilers (journals 19, 72, 286 and 353). Spin comes first, and brings a C compiler.
 test:
 	scripts/need-spin.sh && scripts/need-etcd.sh
-	scripts/stages.sh '~lint' '~model' '~old-builds' '~shiftable-build' '~test-namespace' '~test-histories' '~test-lab' \
-		build+test-build+race-build test-packages+test-tools test-race test-faults+test-clusters
+	scripts/stages.sh '~build' '~lint' '~model' '~old-builds' '~shiftable-build' '~test-namespace' '~test-histories' '~test-lab' \
+		test-build+race-build test-packages+test-tools test-race test-faults+test-clusters
 
 CORES = $(shell nproc)
 # No time-out of `go test` is to end a sound run on a slow host. It is there for the stacks of one that hangs.

@@ -28,7 +28,7 @@ So 6,500 CPU-seconds look at no clock, and ran before the rest or among it. The 
   `commit` grew to 19 GiB, and under the race detector to 28. The parts of all packages go through one queue, so no single package sets the stage's length.
 - **The namespace's tests run poisoned, and with the pointer checks, but without the race detector**, under which they took over 12 minutes. The state machine starts no goroutine.
   Its use from several goroutines is still raced in `host`, `commit` and `node`. What is lost is Pebble's own assertions under these tests' keys, which the detector's build turns on.
-- **Most clusters keep their data in memory**, and three such packages run at once. `test/promises`, `test/faults` and `test/cases` keep the real disk, and so do all packages' tests in their plain pass.
+- **Most clusters keep their data in memory**, and three such packages run at once. `test/promises` and `test/faults` keep the real disk, and so do all packages' tests in their plain pass.
 - **The build whose clock can be moved is compiled beforehand.** Four tests of `test/scenarios` each compiled the whole program at once, beside running clusters.
 - **A failing stage no longer ends the run**, which closes with each stage's times and every failure.
 
@@ -39,6 +39,8 @@ So 6,500 CPU-seconds look at no clock, and ran before the rest or among it. The 
 | `GOGC=400` for `internal/node` under the race detector | 58 CPU-seconds for a twentieth of its tests, against 57 |
 | compiling the mutants without optimisation | 8 CPU-seconds for the namespace, against 12. The whole test takes 310, on spare time |
 | one budget of clusters for the machine, by file locks | Not built. A test that holds a cluster while it waits for its subtests' can wait for ever (entry 286), and with fixed neighbours one run says more about the next |
+| interleaving the packages' parts, to spread their memory | The last parts of `node` and `commit` then started last, and the raced stage ended with two minutes of a few processes. The largest packages now go first |
+| the 10,000 histories beneath `test/`, and not at the start | Not taken: three packages of clusters and `test/promises` leave only 2 to 4 cores idle |
 | installing the tools side by side | Not needed. Only `test/` uses them, so they install beside the packages' tests |
 
 With fewer than 16 cores, every stage runs in turn and at the usual priority. With under 64 GiB, all data stays on the disk.
@@ -50,3 +52,5 @@ With fewer than 16 cores, every stage runs in turn and at the usual priority. Wi
 - **A race that seldom came about.** `TestTheLeaderDiesAtEachStepOfARepair` needs the worker to draw the dead leader as a source, which it should in three set-ups of four, and has 16 tries. It did in 6 of 25, and once needed 11, which took 214 s.
   My first guess, data in memory, was wrong: the disk missed as often. The tap closed the dead leader's link just after it had delivered the held order, so the worker mostly suspected the leader before it chose.
   The link now stays open until the worker has begun. The assertions and the limits are as they were. It then came about in 13 of 24, so something else still makes the worker suspect the leader at times. Sixteen misses in a row go from about 1 run in 80 to 1 in 250,000.
+- **Not mended.** `TestAClusterWhoseFreeRoomIsInOneZoneRefusesItsLargestNamespaceFirst` failed once, raced on a crowded machine, and passed 7 runs by name. It took 32 s to fill its disks, and takes 13 alone.
+  By reading, a gateway forgets its own unreported writes every 30 s and starts again from the map's figure, which lags. A disk that fills just then runs full before its largest namespace is refused.

@@ -6,7 +6,7 @@ set -euo pipefail
 
 jobs=$1 flags=$2
 shift 2
-# Each package's names come before its "ok". The parts with the highest numbers go first, so the largest packages begin.
+# Each package's names come before its "ok". The packages with the most parts go first, so that only short runs are left for the end.
 go test $flags -list . "$@" | awk '
 	/^(Test|Example|Fuzz)[^ ]*$/ { names[count++] = $1; next }
 	/^(\?|Benchmark)/ { next }
@@ -15,7 +15,7 @@ go test $flags -list . "$@" | awk '
 		for (part = 0; part < parts; part++) {
 			pattern = names[part]
 			for (i = part + parts; i < count; i += parts) pattern = pattern "|" names[i]
-			print part, $2, "-run=^(" pattern ")$"
+			print parts, $2, "-run=^(" pattern ")$"
 		}
 		count = 0
 		next
