@@ -36,8 +36,16 @@ A build was made that panics at any entry or rows below level 3. Nine nodes of 1
 
 Each was run once, on five shared cores. The test suite does not make that build, since it costs a compilation. It holds the backups' parcels back, and checks that the finish waits and that no file of an old backup is left.
 
+## A keeper that drains
+
+An independent tester (a model) found a finish that ended too early. The root records that there is no backup not only where every store has a replica, but also while the only keeper drains.
+On four nodes of 120cca21 with eight namespaces, n4 was drained, the upgrade finished in 0.5 s, and the drain was called off. All eight backups then went on from their bases of level 2, with `backup current`, and no later finish looked at them.
+
+So the finish now passes over an old backup only on a node that has a replica of that namespace. It waits for a drained keeper until that is removed, or takes backups again.
+To renew old bases after the finish too was no way out: a replica forgets at a restart where it rose, so every restart would send every base.
+
 ## What the next release must still do
 
 - Refuse a directory whose map has no `finished_level` of 3, or ask other nodes as [349](349-older-clusters-and-notary-sets-go.md) does. That covers old images of disks.
 - Let a namespace that has had no entry take the level of its first. This build still founds them at level 0.
-- Refuse, and not misread, two kinds of backup that the finish does not see: what is left on a store after every store has got a replica, when the root records that there is none; and a base whose call timed out, and which lands later still.
+- Refuse, and not misread, two kinds of backup that the finish does not see: what is left beside a replica after every store has got one, when the root records that there is none; and a base whose call timed out, and which lands later still.

@@ -178,11 +178,11 @@ func (h held) leftBehind(m *cluster.Map, g group, all surveys) (left []*varvepb.
 		add("notaries", 0)
 	}
 	// Where every store has a replica, the root has recorded that there is no backup, and nobody renews what is left of one.
-	if m.NamespaceByID(g.id).GetKeepers().GetLack() == clusterpb.Lack_LACK_OF_STORES {
-		return left
-	}
+	// It records the same while the only keeper drains. That one is waited for, since its backup goes on if the drain is called off.
+	noBackup := m.NamespaceByID(g.id).GetKeepers().GetLack() == clusterpb.Lack_LACK_OF_STORES
 	for _, node := range slices.Sorted(maps.Keys(h.bases)) {
-		if h.bases[node] < risenIndex {
+		abandoned := noBackup && h.replicas[node] != nil
+		if h.bases[node] < risenIndex && !abandoned {
 			add("backup", node)
 		}
 	}
