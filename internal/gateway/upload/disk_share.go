@@ -36,20 +36,26 @@ const reportsWithin = 30 * time.Second
 type unreported struct {
 	mu sync.Mutex
 	// bytes counts all that it has ever stored.
-	bytes    float64
-	byScheme map[[2]uint32]report
+	bytes     float64
+	lastAdded time.Time
+	byScheme  map[[2]uint32]report
 }
 
 // report is the room that the map had for a scheme, with the count and the time of that moment.
 type report struct {
 	free, bytes float64
 	seen        time.Time
+	// lowest is the least that the map has had since.
+	lowest float64
+	// missed is what had been stored before that moment, and had not shown in the map by then.
+	missed float64
 }
 
 func (r *unreported) add(scheme *block.Scheme, packBytes int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.bytes += float64(packBytes) * float64(block.Width(scheme)) / float64(scheme.GetData())
+	r.lastAdded = time.Now()
 }
 
 // takeFrom knows nothing of what has been freed meanwhile, so it always leaves the part that is kept for small namespaces.
@@ -58,12 +64,27 @@ func (r *unreported) takeFrom(free float64, scheme *block.Scheme) float64 {
 	defer r.mu.Unlock()
 	key := [2]uint32{scheme.GetData(), scheme.GetParity()}
 	last := r.byScheme[key]
-	// A fall that is reported is out of date by the time that it arrives, so only a rise begins the count anew.
-	if free > last.free*65/64 || time.Since(last.seen) > reportsWithin {
-		if last = (report{free, r.bytes, time.Now()}); r.byScheme == nil {
-			r.byScheme = map[[2]uint32]report{}
-		}
-		r.byScheme[key] = last
+	last.lowest = min(last.lowest, free)
+	filling := !hasRisen(last.lowest, free) && time.Since(r.lastAdded) <= reportsWithin
+	// A fall that is reported is out of date by the time that it arrives, so only a rise, or time, begins the count anew.
+	if hasRisen(last.free, free) || time.Since(last.seen) > reportsWithin {
+		// The map may be behind a fill. No more than one period's bytes are carried over, or a cluster that frees as much as it writes
+		// would seem ever fuller.
+		missed := min(max(free-r.leftOf(last), 0), r.bytes-last.bytes)
+		last = report{free: free, lowest: free, bytes: r.bytes, seen: time.Now(), missed: missed}
 	}
-	return max(min(free, last.free-(r.bytes-last.bytes)), free/(heldForEachFree+1))
+	if !filling {
+		last.missed = 0
+	}
+	if r.byScheme == nil {
+		r.byScheme = map[[2]uint32]report{}
+	}
+	r.byScheme[key] = last
+	return max(min(free, r.leftOf(last)), free/(heldForEachFree+1))
+}
+
+func hasRisen(before, now float64) bool { return now > before*65/64 }
+
+func (r *unreported) leftOf(last report) float64 {
+	return last.free - last.missed - (r.bytes - last.bytes)
 }
