@@ -180,7 +180,8 @@ func TestABranchOutlivesExpiryCollectionRecodingAndALostStore(t *testing.T) {
 
 // A name may be a snapshot's, which any replica serves. A branch is never read from one that lags.
 func TestABranchIsReadFreshlyThroughEveryGateway(t *testing.T) {
-	s := scene.New(t, 4, client.Settings{})
+	// Once two replicas are dead, the snapshot reads only if most machines still answer.
+	s := scene.New(t, 5, client.Settings{})
 	branch, err := s.C.Begin(t.Context(), "tiles", client.BeginOptions{Branch: "work"})
 	must(t, err)
 	for round := range 20 {
