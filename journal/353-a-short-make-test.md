@@ -45,6 +45,22 @@ So 6,500 CPU-seconds look at no clock, and ran before the rest or among it. The 
 
 With fewer than 16 cores, every stage runs in turn and at the usual priority. With under 64 GiB, all data stays on the disk.
 
+## The first whole run
+
+It took **26 minutes**, which misses the aim of 22. Other work took 3 to 12 of the 32 cores throughout, and the largest packages' parts did not yet start first. No run on a quiet machine had been timed when this was written.
+It showed three failing tests at once. Two had not followed a change of the product, and the third is at the end of this entry.
+
+| stage | began | seconds | CPU-seconds |
+| --- | --- | --- | --- |
+| compiling the tests, plain and raced | 0 | 120 | 1,030 |
+| `test-packages`, beside the tools' 173 s | 120 | 249 | 1,830 |
+| `test-race` | 369 | 520 | 7,300 |
+| `test-clusters`; `test-faults` | 889 | 629; 648 | 6,200; 2,830 |
+| the scripts of open bugs, a stage that has since gone | 1,537 | 28 | 30 |
+| all that runs on spare time | 0 | 1,144 | 7,480 |
+
+That is 26,700 CPU-seconds, or 14 minutes of 32 cores, which no schedule can beat. The raced stage is the largest part.
+
 ## For steadiness
 
 - **Slow syncs on purpose.** `test/faults` has a new run of 30 s in which the only fault is a slow disk.
