@@ -9,5 +9,6 @@ Found by: `TestAClusterWhoseFreeRoomIsInOneZoneRefusesItsLargestNamespaceFirst`,
 **Fix.** It carries over what the map has not shown yet, up to one period's bytes, until the map shows a rise or it has stored nothing for 30 s. To carry over everything would make a cluster that frees as much as it writes seem ever fuller.
 
 **What failed.** The first attempt carried over after a rise too. A namespace that had deleted its files then stayed refused for another 30 s, and `TestANearlyFullClusterRefusesItsLargestNamespaceFirst` failed twice in two runs.
+The second took all that had been written since the last look for one period's bytes, though that look could be hours old. An independent reader (a model) saw that, and such a count is now dropped.
 
 **Test.** `TestWhatTheMapHasYetToShowIsCountedThroughALongFill` and `TestAClusterThatFreesWhatItWritesDoesNotSeemToFill`.

@@ -65,7 +65,9 @@ func (r *unreported) takeFrom(free float64, scheme *block.Scheme) float64 {
 	key := [2]uint32{scheme.GetData(), scheme.GetParity()}
 	last := r.byScheme[key]
 	last.lowest = min(last.lowest, free)
-	filling := !hasRisen(last.lowest, free) && time.Since(r.lastAdded) <= reportsWithin
+	// Other schemes, and namespaces with quotas, may have written for hours since this one was last asked about.
+	recent := time.Since(r.lastAdded) <= reportsWithin && time.Since(last.seen) <= 2*reportsWithin
+	filling := recent && !hasRisen(last.lowest, free)
 	// A fall that is reported is out of date by the time that it arrives, so only a rise, or time, begins the count anew.
 	if hasRisen(last.free, free) || time.Since(last.seen) > reportsWithin {
 		// The map may be behind a fill. No more than one period's bytes are carried over, or a cluster that frees as much as it writes

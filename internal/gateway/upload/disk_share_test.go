@@ -36,7 +36,13 @@ func TestAClusterThatFreesWhatItWritesDoesNotSeemToFill(t *testing.T) {
 			r.add(alone, 1)
 			time.Sleep(time.Second)
 		}
-		time.Sleep(reportsWithin)
+		time.Sleep(time.Hour)
+		r.add(alone, 10*room)
+		if free := r.takeFrom(room, alone); free != room {
+			t.Errorf("after an hour of others' writes it counts on %v", free)
+		}
+		r.add(alone, 1)
+		time.Sleep(reportsWithin + time.Second)
 		if free := r.takeFrom(room, alone); free != room {
 			t.Errorf("after a rest it counts on %v", free)
 		}
