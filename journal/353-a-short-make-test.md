@@ -68,5 +68,5 @@ That is 26,700 CPU-seconds, or 14 minutes of 32 cores, which no schedule can bea
 - **A race that seldom came about.** `TestTheLeaderDiesAtEachStepOfARepair` needs the worker to draw the dead leader as a source, which it should in three set-ups of four, and has 16 tries. It did in 6 of 25, and once needed 11, which took 214 s.
   My first guess, data in memory, was wrong: the disk missed as often. The tap closed the dead leader's link just after it had delivered the held order, so the worker mostly suspected the leader before it chose.
   The link now stays open until the worker has begun. The assertions and the limits are as they were. It then came about in 13 of 24, so something else still makes the worker suspect the leader at times. Sixteen misses in a row go from about 1 run in 80 to 1 in 250,000.
-- **Not mended.** `TestAClusterWhoseFreeRoomIsInOneZoneRefusesItsLargestNamespaceFirst` failed once, raced on a crowded machine, and passed 7 runs by name. It took 32 s to fill its disks, and takes 13 alone.
-  By reading, a gateway forgets its own unreported writes every 30 s and starts again from the map's figure, which lags. A disk that fills just then runs full before its largest namespace is refused.
+- **A fault of the product.** `TestAClusterWhoseFreeRoomIsInOneZoneRefusesItsLargestNamespaceFirst` failed once, raced on a crowded machine, and passed 7 runs by name. It took 32 s to fill its disks, and takes 13 alone.
+  By reading, a gateway forgets its own unreported writes every 30 s and starts again from the map's figure, which lags. A disk that fills just then runs full before its largest namespace is refused. [That is mended](bug-a-long-fill-forgets-its-own-writes.md).
