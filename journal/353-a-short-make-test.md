@@ -47,7 +47,7 @@ With fewer than 16 cores, every stage runs in turn and at the usual priority. Wi
 
 ## The first whole run
 
-It took **26 minutes**, which misses the aim of 22. Other work took 3 to 12 of the 32 cores throughout, and the largest packages' parts did not yet start first. No run on a quiet machine had been timed when this was written.
+It took **26 minutes**, which misses the aim of 22. Other work took 3 to 12 of the 32 cores throughout, and the largest packages' parts did not yet start first.
 It showed three failing tests at once. Two had not followed a change of the product, and the third is at the end of this entry.
 
 | stage | began | seconds | CPU-seconds |
@@ -60,6 +60,10 @@ It showed three failing tests at once. Two had not followed a change of the prod
 | all that runs on spare time | 0 | 1,144 | 7,480 |
 
 That is 26,700 CPU-seconds, or 14 minutes of 32 cores, which no schedule can beat. The raced stage is the largest part.
+
+## On a quiet machine
+
+At ebb1f6ea, in a fresh clone with nothing else running, it passed in **20 minutes** (1,208 s): 126 s of compiling, 203 for the packages, 383 raced, and 496 for the real processes. It had taken 41.
 
 ## For steadiness
 

@@ -27,6 +27,12 @@ Independent testers (models) had written a script for each of 121 earlier bugs, 
 
 Their 13 scripts for the bugs that were to be fixed here all pass.
 
+## The promise check
+
+At ebb1f6ea eight parts ran at once, and met all 89 faults in 524,778 calls. That was too many for 32 cores, whose load passed 300. Six passed, and one was inconclusive, having judged P55 at 2,328 commits a second.
+Part 62006 broke P185: a limping leader still led after 20.4 s. On the quiet machine that fault then ran alone three times, and the lead moved within 1.5 s each time. One of those short runs was inconclusive.
+That does not cancel the breach. Slowness is judged against the peers, which were starved too, so overload is the likely cause. It may also be `slow-leader-cannot-hand-over`, which is open. It was not traced.
+
 ## The cost
 
 `publish.json` at load 2.5 and `--data 0.2` for 30 s, in memory on 32 cores, by `scripts/main-job.sh`. The two builds ran in turn. No answer was wrong.
