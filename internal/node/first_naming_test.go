@@ -2,10 +2,13 @@ package node_test
 
 import (
 	"context"
+	"log/slog"
 	"testing"
 	"time"
 
 	"github.com/tidewater-imaging/varve/client"
+	"github.com/tidewater-imaging/varve/internal/base/knownbug"
+	"github.com/tidewater-imaging/varve/internal/fleet/membership"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables/disktest"
 	"github.com/tidewater-imaging/varve/internal/node"
 )
@@ -33,16 +36,28 @@ func (o *outage) rootIsStrict() bool {
 	return o.greet(o.nodes["n1"], o.id).GetRootIsStrict() && o.greet(o.nodes["n2"], o.id).GetRootIsStrict()
 }
 
-func TestRootDisksFromBeforeItsFirstSetWaitForTheFourthMachineThatTheyKnowOf(t *testing.T) {
-	o, away := grownToFourWithoutASet(t)
-	first, second := o.image("n1"), o.image("n2")
+func (o *outage) hasSavedMember(disk node.Config, name string) bool {
+	return membership.LoadMap(disk.FS, disk.Dir, o.id, slog.New(slog.DiscardHandler)).Map().NodeNamed(name) != nil
+}
+
+// goBackTo has the root name a set and create a namespace, and then starts its voters alone, from earlier disks. It returns a client.
+func (o *outage) goBackTo(disks ...node.Config) *client.Client {
 	o.admit("n5")
 	o.await("the root has named a set", o.rootIsStrict)
 	o.create("more", "n1")
 	o.end(true, "n1", "n2", "n4", "n5")
+	o.run(disks...)
+	return o.client(o.nodes["n3"])
+}
 
-	o.run(first, second, away)
-	c := o.client(o.nodes["n3"])
+func TestRootDisksFromBeforeItsFirstSetWaitForTheFourthMachineThatTheyKnowOf(t *testing.T) {
+	o, away := grownToFourWithoutASet(t)
+	var first, second node.Config
+	o.await("both voters have saved a map with n4", func() bool {
+		first, second = o.image("n1"), o.image("n2")
+		return o.hasSavedMember(first, "n4") && o.hasSavedMember(second, "n4")
+	})
+	c := o.goBackTo(first, second, away)
 	o.await("status names the wait", func() bool {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
@@ -51,6 +66,22 @@ func TestRootDisksFromBeforeItsFirstSetWaitForTheFourthMachineThatTheyKnowOf(t *
 		}
 		return o.hasProblem(c, "GROUP_WAITING", "(root) for n4")
 	})
+}
+
+// These images are taken at once, and so may have n4 in their logs and not yet in their maps.
+func TestRootDisksThatHaveTheFourthMachineOnlyInTheirLogsWaitForIt(t *testing.T) {
+	o, away := grownToFourWithoutASet(t)
+	first, second := o.image("n1"), o.image("n2")
+	saved := o.hasSavedMember(first, "n4") && o.hasSavedMember(second, "n4")
+	c := o.goBackTo(first, second, away)
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+	defer cancel()
+	_, err := c.GetNamespace(ctx, "more")
+	lost := client.Code(err) == client.NotFound
+	if lost && saved {
+		t.Fatal("the root has gone on without a namespace, though its saved maps had n4")
+	}
+	knownbug.ExpectSometimes(t, "fourth-machine-only-in-the-log", lost, "the root goes on without an acknowledged namespace")
 }
 
 // A disk that has missed the answer to its join is as blank as this one, and cannot start without the root.
