@@ -1444,6 +1444,12 @@ type Key struct {
 	Epoch   uint64 `protobuf:"varint,6,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The console's sessions that began up to this second have been ended.
 	SignedOutUnix int64 `protobuf:"varint,215,opt,name=signed_out_unix,json=signedOutUnix,proto3" json:"signed_out_unix,omitempty"`
+	// The fields below are for level 3. These grants have a pattern, a snapshot or a folder, and are in the order of their text.
+	LimitedGrants []*varvepb.Grant `protobuf:"bytes,175,rep,name=limited_grants,json=limitedGrants,proto3" json:"limited_grants,omitempty"`
+	// The first second at which it no longer works, or 0. It never changes.
+	ExpiresUnix int64 `protobuf:"varint,176,opt,name=expires_unix,json=expiresUnix,proto3" json:"expires_unix,omitempty"`
+	// Its secret follows from this too.
+	Secret        *Secret `protobuf:"bytes,177,opt,name=secret,proto3" json:"secret,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1527,6 +1533,72 @@ func (x *Key) GetSignedOutUnix() int64 {
 	return 0
 }
 
+func (x *Key) GetLimitedGrants() []*varvepb.Grant {
+	if x != nil {
+		return x.LimitedGrants
+	}
+	return nil
+}
+
+func (x *Key) GetExpiresUnix() int64 {
+	if x != nil {
+		return x.ExpiresUnix
+	}
+	return 0
+}
+
+func (x *Key) GetSecret() *Secret {
+	if x != nil {
+		return x.Secret
+	}
+	return nil
+}
+
+// Secret tells one of a key's secrets from the others that it has had.
+type Secret struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Generation    uint64                 `protobuf:"fixed64,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Secret) Reset() {
+	*x = Secret{}
+	mi := &file_clusterpb_cluster_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Secret) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Secret) ProtoMessage() {}
+
+func (x *Secret) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_cluster_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Secret.ProtoReflect.Descriptor instead.
+func (*Secret) Descriptor() ([]byte, []int) {
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Secret) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
 // Delta holds every record of the map that changed after `since`, up to `epoch`.
 type Delta struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -1551,14 +1623,16 @@ type Delta struct {
 	SuccessorsMarked bool  `protobuf:"varint,465,opt,name=successors_marked,json=successorsMarked,proto3" json:"successors_marked,omitempty"`
 	Eras             *Eras `protobuf:"bytes,80,opt,name=eras,proto3" json:"eras,omitempty"`
 	// Only in a node's saved map: it takes no map of an earlier era of the root's.
-	PromisedEra   uint32 `protobuf:"varint,81,opt,name=promised_era,json=promisedEra,proto3" json:"promised_era,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PromisedEra uint32 `protobuf:"varint,81,opt,name=promised_era,json=promisedEra,proto3" json:"promised_era,omitempty"`
+	// From level 3. Revoked and expired keys left the map at this epoch. If that is after `since`, `keys` holds all that are left.
+	KeysForgottenEpoch uint64 `protobuf:"varint,175,opt,name=keys_forgotten_epoch,json=keysForgottenEpoch,proto3" json:"keys_forgotten_epoch,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Delta) Reset() {
 	*x = Delta{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[14]
+	mi := &file_clusterpb_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1570,7 +1644,7 @@ func (x *Delta) String() string {
 func (*Delta) ProtoMessage() {}
 
 func (x *Delta) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[14]
+	mi := &file_clusterpb_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1583,7 +1657,7 @@ func (x *Delta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delta.ProtoReflect.Descriptor instead.
 func (*Delta) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{14}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Delta) GetClusterId() string {
@@ -1698,6 +1772,13 @@ func (x *Delta) GetPromisedEra() uint32 {
 	return 0
 }
 
+func (x *Delta) GetKeysForgottenEpoch() uint64 {
+	if x != nil {
+		return x.KeysForgottenEpoch
+	}
+	return 0
+}
+
 // Command is an entry of the root group's log. Each is safe to apply twice, however late.
 type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1721,6 +1802,8 @@ type Command struct {
 	Op isCommand_Op `protobuf_oneof:"op"`
 	// With put_key: it is refused if a namespace in which the key has a right was deleted after this epoch. Older entries lack this.
 	SeenEpoch uint64 `protobuf:"varint,390,opt,name=seen_epoch,json=seenEpoch,proto3" json:"seen_epoch,omitempty"`
+	// With put_key, from level 3: keys that have expired by this second may be forgotten to make room.
+	NowUnix int64 `protobuf:"varint,175,opt,name=now_unix,json=nowUnix,proto3" json:"now_unix,omitempty"`
 	// Set by the leader. The root rises to this level, if it is lower, before the command runs.
 	Level         uint32 `protobuf:"varint,15,opt,name=level,proto3" json:"level,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1729,7 +1812,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[15]
+	mi := &file_clusterpb_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1741,7 +1824,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[15]
+	mi := &file_clusterpb_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1754,7 +1837,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{15}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Command) GetOp() isCommand_Op {
@@ -1906,6 +1989,13 @@ func (x *Command) GetSeenEpoch() uint64 {
 	return 0
 }
 
+func (x *Command) GetNowUnix() int64 {
+	if x != nil {
+		return x.NowUnix
+	}
+	return 0
+}
+
 func (x *Command) GetLevel() uint32 {
 	if x != nil {
 		return x.Level
@@ -2027,7 +2117,7 @@ type Join struct {
 
 func (x *Join) Reset() {
 	*x = Join{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[16]
+	mi := &file_clusterpb_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2039,7 +2129,7 @@ func (x *Join) String() string {
 func (*Join) ProtoMessage() {}
 
 func (x *Join) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[16]
+	mi := &file_clusterpb_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2052,7 +2142,7 @@ func (x *Join) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Join.ProtoReflect.Descriptor instead.
 func (*Join) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{16}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Join) GetNode() *Node {
@@ -2120,7 +2210,7 @@ type UpdateNode struct {
 
 func (x *UpdateNode) Reset() {
 	*x = UpdateNode{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[17]
+	mi := &file_clusterpb_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2132,7 +2222,7 @@ func (x *UpdateNode) String() string {
 func (*UpdateNode) ProtoMessage() {}
 
 func (x *UpdateNode) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[17]
+	mi := &file_clusterpb_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2145,7 +2235,7 @@ func (x *UpdateNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateNode.ProtoReflect.Descriptor instead.
 func (*UpdateNode) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{17}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *UpdateNode) GetId() uint32 {
@@ -2284,7 +2374,7 @@ type RemoveNode struct {
 
 func (x *RemoveNode) Reset() {
 	*x = RemoveNode{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[18]
+	mi := &file_clusterpb_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2296,7 +2386,7 @@ func (x *RemoveNode) String() string {
 func (*RemoveNode) ProtoMessage() {}
 
 func (x *RemoveNode) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[18]
+	mi := &file_clusterpb_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2309,7 +2399,7 @@ func (x *RemoveNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNode.ProtoReflect.Descriptor instead.
 func (*RemoveNode) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{18}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RemoveNode) GetId() uint32 {
@@ -2359,7 +2449,7 @@ type ChangeReplicas struct {
 
 func (x *ChangeReplicas) Reset() {
 	*x = ChangeReplicas{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[19]
+	mi := &file_clusterpb_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2371,7 +2461,7 @@ func (x *ChangeReplicas) String() string {
 func (*ChangeReplicas) ProtoMessage() {}
 
 func (x *ChangeReplicas) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[19]
+	mi := &file_clusterpb_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2384,7 +2474,7 @@ func (x *ChangeReplicas) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeReplicas.ProtoReflect.Descriptor instead.
 func (*ChangeReplicas) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{19}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ChangeReplicas) GetChanges() []*ReplicaChange {
@@ -2423,7 +2513,7 @@ type ReplicaChange struct {
 
 func (x *ReplicaChange) Reset() {
 	*x = ReplicaChange{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[20]
+	mi := &file_clusterpb_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2435,7 +2525,7 @@ func (x *ReplicaChange) String() string {
 func (*ReplicaChange) ProtoMessage() {}
 
 func (x *ReplicaChange) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[20]
+	mi := &file_clusterpb_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2448,7 +2538,7 @@ func (x *ReplicaChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaChange.ProtoReflect.Descriptor instead.
 func (*ReplicaChange) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{20}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReplicaChange) GetGroup() uint64 {
@@ -2541,7 +2631,7 @@ type CreateNamespace struct {
 
 func (x *CreateNamespace) Reset() {
 	*x = CreateNamespace{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[21]
+	mi := &file_clusterpb_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2553,7 +2643,7 @@ func (x *CreateNamespace) String() string {
 func (*CreateNamespace) ProtoMessage() {}
 
 func (x *CreateNamespace) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[21]
+	mi := &file_clusterpb_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2566,7 +2656,7 @@ func (x *CreateNamespace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateNamespace.ProtoReflect.Descriptor instead.
 func (*CreateNamespace) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{21}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CreateNamespace) GetId() uint64 {
@@ -2666,7 +2756,7 @@ type BindCall struct {
 
 func (x *BindCall) Reset() {
 	*x = BindCall{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[22]
+	mi := &file_clusterpb_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2678,7 +2768,7 @@ func (x *BindCall) String() string {
 func (*BindCall) ProtoMessage() {}
 
 func (x *BindCall) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[22]
+	mi := &file_clusterpb_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2691,7 +2781,7 @@ func (x *BindCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BindCall.ProtoReflect.Descriptor instead.
 func (*BindCall) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{22}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *BindCall) GetCall() []byte {
@@ -2731,7 +2821,7 @@ type BoundCall struct {
 
 func (x *BoundCall) Reset() {
 	*x = BoundCall{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[23]
+	mi := &file_clusterpb_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2743,7 +2833,7 @@ func (x *BoundCall) String() string {
 func (*BoundCall) ProtoMessage() {}
 
 func (x *BoundCall) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[23]
+	mi := &file_clusterpb_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2756,7 +2846,7 @@ func (x *BoundCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BoundCall.ProtoReflect.Descriptor instead.
 func (*BoundCall) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{23}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *BoundCall) GetId() uint64 {
@@ -2803,7 +2893,7 @@ type DeleteNamespace struct {
 
 func (x *DeleteNamespace) Reset() {
 	*x = DeleteNamespace{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[24]
+	mi := &file_clusterpb_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2815,7 +2905,7 @@ func (x *DeleteNamespace) String() string {
 func (*DeleteNamespace) ProtoMessage() {}
 
 func (x *DeleteNamespace) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[24]
+	mi := &file_clusterpb_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2828,7 +2918,7 @@ func (x *DeleteNamespace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteNamespace.ProtoReflect.Descriptor instead.
 func (*DeleteNamespace) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{24}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *DeleteNamespace) GetId() uint64 {
@@ -2881,7 +2971,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[25]
+	mi := &file_clusterpb_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2893,7 +2983,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[25]
+	mi := &file_clusterpb_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2906,7 +2996,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{25}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Result) GetError() *varvepb.Error {
@@ -2950,7 +3040,7 @@ type Eras struct {
 
 func (x *Eras) Reset() {
 	*x = Eras{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[26]
+	mi := &file_clusterpb_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2962,7 +3052,7 @@ func (x *Eras) String() string {
 func (*Eras) ProtoMessage() {}
 
 func (x *Eras) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[26]
+	mi := &file_clusterpb_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2975,7 +3065,7 @@ func (x *Eras) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Eras.ProtoReflect.Descriptor instead.
 func (*Eras) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{26}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Eras) GetHighest() uint32 {
@@ -3003,7 +3093,7 @@ type EndEra struct {
 
 func (x *EndEra) Reset() {
 	*x = EndEra{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[27]
+	mi := &file_clusterpb_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3015,7 +3105,7 @@ func (x *EndEra) String() string {
 func (*EndEra) ProtoMessage() {}
 
 func (x *EndEra) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[27]
+	mi := &file_clusterpb_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3028,7 +3118,7 @@ func (x *EndEra) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndEra.ProtoReflect.Descriptor instead.
 func (*EndEra) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{27}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *EndEra) GetGroup() uint64 {
@@ -3057,7 +3147,7 @@ type ChooseSurvivor struct {
 
 func (x *ChooseSurvivor) Reset() {
 	*x = ChooseSurvivor{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[28]
+	mi := &file_clusterpb_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3069,7 +3159,7 @@ func (x *ChooseSurvivor) String() string {
 func (*ChooseSurvivor) ProtoMessage() {}
 
 func (x *ChooseSurvivor) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[28]
+	mi := &file_clusterpb_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3082,7 +3172,7 @@ func (x *ChooseSurvivor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChooseSurvivor.ProtoReflect.Descriptor instead.
 func (*ChooseSurvivor) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{28}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ChooseSurvivor) GetGroup() uint64 {
@@ -3122,7 +3212,7 @@ type BeginEra struct {
 
 func (x *BeginEra) Reset() {
 	*x = BeginEra{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[29]
+	mi := &file_clusterpb_cluster_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3134,7 +3224,7 @@ func (x *BeginEra) String() string {
 func (*BeginEra) ProtoMessage() {}
 
 func (x *BeginEra) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[29]
+	mi := &file_clusterpb_cluster_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3147,7 +3237,7 @@ func (x *BeginEra) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginEra.ProtoReflect.Descriptor instead.
 func (*BeginEra) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{29}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *BeginEra) GetMap() *Delta {
@@ -3191,7 +3281,7 @@ type BackupEnd struct {
 
 func (x *BackupEnd) Reset() {
 	*x = BackupEnd{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[30]
+	mi := &file_clusterpb_cluster_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3203,7 +3293,7 @@ func (x *BackupEnd) String() string {
 func (*BackupEnd) ProtoMessage() {}
 
 func (x *BackupEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[30]
+	mi := &file_clusterpb_cluster_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3216,7 +3306,7 @@ func (x *BackupEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupEnd.ProtoReflect.Descriptor instead.
 func (*BackupEnd) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{30}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *BackupEnd) GetIndex() uint64 {
@@ -3258,7 +3348,7 @@ type Keepers struct {
 
 func (x *Keepers) Reset() {
 	*x = Keepers{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[31]
+	mi := &file_clusterpb_cluster_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3270,7 +3360,7 @@ func (x *Keepers) String() string {
 func (*Keepers) ProtoMessage() {}
 
 func (x *Keepers) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[31]
+	mi := &file_clusterpb_cluster_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3283,7 +3373,7 @@ func (x *Keepers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keepers.ProtoReflect.Descriptor instead.
 func (*Keepers) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{31}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Keepers) GetReachedAlone() uint64 {
@@ -3331,7 +3421,7 @@ type ChangeKeepers struct {
 
 func (x *ChangeKeepers) Reset() {
 	*x = ChangeKeepers{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[32]
+	mi := &file_clusterpb_cluster_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3343,7 +3433,7 @@ func (x *ChangeKeepers) String() string {
 func (*ChangeKeepers) ProtoMessage() {}
 
 func (x *ChangeKeepers) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[32]
+	mi := &file_clusterpb_cluster_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3356,7 +3446,7 @@ func (x *ChangeKeepers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeKeepers.ProtoReflect.Descriptor instead.
 func (*ChangeKeepers) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{32}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ChangeKeepers) GetChanges() []*KeepersChange {
@@ -3382,7 +3472,7 @@ type KeepersChange struct {
 
 func (x *KeepersChange) Reset() {
 	*x = KeepersChange{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[33]
+	mi := &file_clusterpb_cluster_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3394,7 +3484,7 @@ func (x *KeepersChange) String() string {
 func (*KeepersChange) ProtoMessage() {}
 
 func (x *KeepersChange) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[33]
+	mi := &file_clusterpb_cluster_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3407,7 +3497,7 @@ func (x *KeepersChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepersChange.ProtoReflect.Descriptor instead.
 func (*KeepersChange) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{33}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *KeepersChange) GetReachedAlone() uint64 {
@@ -3465,7 +3555,7 @@ type RaiseLevel struct {
 
 func (x *RaiseLevel) Reset() {
 	*x = RaiseLevel{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[34]
+	mi := &file_clusterpb_cluster_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3477,7 +3567,7 @@ func (x *RaiseLevel) String() string {
 func (*RaiseLevel) ProtoMessage() {}
 
 func (x *RaiseLevel) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[34]
+	mi := &file_clusterpb_cluster_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3490,7 +3580,7 @@ func (x *RaiseLevel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseLevel.ProtoReflect.Descriptor instead.
 func (*RaiseLevel) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{34}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *RaiseLevel) GetLevel() uint32 {
@@ -3632,7 +3722,7 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\x03era\x18\x02 \x01(\rR\x03era\"3\n" +
 	"\tRestClock\x12\x10\n" +
 	"\x03now\x18\x01 \x01(\rR\x03now\x12\x14\n" +
-	"\x05until\x18\x02 \x01(\rR\x05until\"\xd0\x01\n" +
+	"\x05until\x18\x02 \x01(\rR\x05until\"\xdd\x02\n" +
 	"\x03Key\x12\x1d\n" +
 	"\n" +
 	"access_key\x18\x01 \x01(\tR\taccessKey\x12\x12\n" +
@@ -3641,7 +3731,14 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\x06grants\x18\x04 \x03(\v2\x0f.varve.v1.GrantR\x06grants\x12\x18\n" +
 	"\arevoked\x18\x05 \x01(\bR\arevoked\x12\x14\n" +
 	"\x05epoch\x18\x06 \x01(\x04R\x05epoch\x12'\n" +
-	"\x0fsigned_out_unix\x18\xd7\x01 \x01(\x03R\rsignedOutUnix\"\xfa\x04\n" +
+	"\x0fsigned_out_unix\x18\xd7\x01 \x01(\x03R\rsignedOutUnix\x127\n" +
+	"\x0elimited_grants\x18\xaf\x01 \x03(\v2\x0f.varve.v1.GrantR\rlimitedGrants\x12\"\n" +
+	"\fexpires_unix\x18\xb0\x01 \x01(\x03R\vexpiresUnix\x12.\n" +
+	"\x06secret\x18\xb1\x01 \x01(\v2\x15.varve.cluster.SecretR\x06secret\"(\n" +
+	"\x06Secret\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x01 \x01(\x06R\n" +
+	"generation\"\xad\x05\n" +
 	"\x05Delta\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x14\n" +
@@ -3662,7 +3759,8 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\x0earchived_epoch\x18d \x01(\x04R\rarchivedEpoch\x12,\n" +
 	"\x11successors_marked\x18\xd1\x03 \x01(\bR\x10successorsMarked\x12'\n" +
 	"\x04eras\x18P \x01(\v2\x13.varve.cluster.ErasR\x04eras\x12!\n" +
-	"\fpromised_era\x18Q \x01(\rR\vpromisedEra\"\xc7\a\n" +
+	"\fpromised_era\x18Q \x01(\rR\vpromisedEra\x121\n" +
+	"\x14keys_forgotten_epoch\x18\xaf\x01 \x01(\x04R\x12keysForgottenEpoch\"\xe3\a\n" +
 	"\aCommand\x12K\n" +
 	"\x10create_namespace\x18\x01 \x01(\v2\x1e.varve.cluster.CreateNamespaceH\x00R\x0fcreateNamespace\x12K\n" +
 	"\x10delete_namespace\x18\x02 \x01(\v2\x1e.varve.cluster.DeleteNamespaceH\x00R\x0fdeleteNamespace\x12)\n" +
@@ -3684,7 +3782,8 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\vraise_level\x18\xfb\x01 \x01(\v2\x19.varve.cluster.RaiseLevelH\x00R\n" +
 	"raiseLevel\x12\x1e\n" +
 	"\n" +
-	"seen_epoch\x18\x86\x03 \x01(\x04R\tseenEpoch\x12\x14\n" +
+	"seen_epoch\x18\x86\x03 \x01(\x04R\tseenEpoch\x12\x1a\n" +
+	"\bnow_unix\x18\xaf\x01 \x01(\x03R\anowUnix\x12\x14\n" +
 	"\x05level\x18\x0f \x01(\rR\x05levelB\x04\n" +
 	"\x02op\"\xc5\x01\n" +
 	"\x04Join\x12'\n" +
@@ -3877,7 +3976,7 @@ func file_clusterpb_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_clusterpb_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_clusterpb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_clusterpb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_clusterpb_cluster_proto_goTypes = []any{
 	(Stage)(0),               // 0: varve.cluster.Stage
 	(Act)(0),                 // 1: varve.cluster.Act
@@ -3896,82 +3995,85 @@ var file_clusterpb_cluster_proto_goTypes = []any{
 	(*ReserveEra)(nil),       // 14: varve.cluster.ReserveEra
 	(*RestClock)(nil),        // 15: varve.cluster.RestClock
 	(*Key)(nil),              // 16: varve.cluster.Key
-	(*Delta)(nil),            // 17: varve.cluster.Delta
-	(*Command)(nil),          // 18: varve.cluster.Command
-	(*Join)(nil),             // 19: varve.cluster.Join
-	(*UpdateNode)(nil),       // 20: varve.cluster.UpdateNode
-	(*RemoveNode)(nil),       // 21: varve.cluster.RemoveNode
-	(*ChangeReplicas)(nil),   // 22: varve.cluster.ChangeReplicas
-	(*ReplicaChange)(nil),    // 23: varve.cluster.ReplicaChange
-	(*CreateNamespace)(nil),  // 24: varve.cluster.CreateNamespace
-	(*BindCall)(nil),         // 25: varve.cluster.BindCall
-	(*BoundCall)(nil),        // 26: varve.cluster.BoundCall
-	(*DeleteNamespace)(nil),  // 27: varve.cluster.DeleteNamespace
-	(*Result)(nil),           // 28: varve.cluster.Result
-	(*Eras)(nil),             // 29: varve.cluster.Eras
-	(*EndEra)(nil),           // 30: varve.cluster.EndEra
-	(*ChooseSurvivor)(nil),   // 31: varve.cluster.ChooseSurvivor
-	(*BeginEra)(nil),         // 32: varve.cluster.BeginEra
-	(*BackupEnd)(nil),        // 33: varve.cluster.BackupEnd
-	(*Keepers)(nil),          // 34: varve.cluster.Keepers
-	(*ChangeKeepers)(nil),    // 35: varve.cluster.ChangeKeepers
-	(*KeepersChange)(nil),    // 36: varve.cluster.KeepersChange
-	(*RaiseLevel)(nil),       // 37: varve.cluster.RaiseLevel
-	(*varvepb.Settings)(nil), // 38: varve.v1.Settings
-	(*varvepb.Grant)(nil),    // 39: varve.v1.Grant
-	(*varvepb.Error)(nil),    // 40: varve.v1.Error
+	(*Secret)(nil),           // 17: varve.cluster.Secret
+	(*Delta)(nil),            // 18: varve.cluster.Delta
+	(*Command)(nil),          // 19: varve.cluster.Command
+	(*Join)(nil),             // 20: varve.cluster.Join
+	(*UpdateNode)(nil),       // 21: varve.cluster.UpdateNode
+	(*RemoveNode)(nil),       // 22: varve.cluster.RemoveNode
+	(*ChangeReplicas)(nil),   // 23: varve.cluster.ChangeReplicas
+	(*ReplicaChange)(nil),    // 24: varve.cluster.ReplicaChange
+	(*CreateNamespace)(nil),  // 25: varve.cluster.CreateNamespace
+	(*BindCall)(nil),         // 26: varve.cluster.BindCall
+	(*BoundCall)(nil),        // 27: varve.cluster.BoundCall
+	(*DeleteNamespace)(nil),  // 28: varve.cluster.DeleteNamespace
+	(*Result)(nil),           // 29: varve.cluster.Result
+	(*Eras)(nil),             // 30: varve.cluster.Eras
+	(*EndEra)(nil),           // 31: varve.cluster.EndEra
+	(*ChooseSurvivor)(nil),   // 32: varve.cluster.ChooseSurvivor
+	(*BeginEra)(nil),         // 33: varve.cluster.BeginEra
+	(*BackupEnd)(nil),        // 34: varve.cluster.BackupEnd
+	(*Keepers)(nil),          // 35: varve.cluster.Keepers
+	(*ChangeKeepers)(nil),    // 36: varve.cluster.ChangeKeepers
+	(*KeepersChange)(nil),    // 37: varve.cluster.KeepersChange
+	(*RaiseLevel)(nil),       // 38: varve.cluster.RaiseLevel
+	(*varvepb.Settings)(nil), // 39: varve.v1.Settings
+	(*varvepb.Grant)(nil),    // 40: varve.v1.Grant
+	(*varvepb.Error)(nil),    // 41: varve.v1.Error
 }
 var file_clusterpb_cluster_proto_depIdxs = []int32{
 	6,  // 0: varve.cluster.LoadReport.rates:type_name -> varve.cluster.Rate
-	38, // 1: varve.cluster.Namespace.first_settings:type_name -> varve.v1.Settings
+	39, // 1: varve.cluster.Namespace.first_settings:type_name -> varve.v1.Settings
 	11, // 2: varve.cluster.Namespace.tombstone:type_name -> varve.cluster.Tombstone
 	9,  // 3: varve.cluster.Namespace.replica_set:type_name -> varve.cluster.ReplicaSet
-	34, // 4: varve.cluster.Namespace.keepers:type_name -> varve.cluster.Keepers
+	35, // 4: varve.cluster.Namespace.keepers:type_name -> varve.cluster.Keepers
 	10, // 5: varve.cluster.ReplicaSet.replicas:type_name -> varve.cluster.Replica
 	0,  // 6: varve.cluster.Replica.stage:type_name -> varve.cluster.Stage
-	33, // 7: varve.cluster.Replica.backup:type_name -> varve.cluster.BackupEnd
+	34, // 7: varve.cluster.Replica.backup:type_name -> varve.cluster.BackupEnd
 	13, // 8: varve.cluster.FreedName.mirror:type_name -> varve.cluster.UnfinishedMirror
-	39, // 9: varve.cluster.Key.grants:type_name -> varve.v1.Grant
-	3,  // 10: varve.cluster.Delta.nodes:type_name -> varve.cluster.Node
-	8,  // 11: varve.cluster.Delta.namespaces:type_name -> varve.cluster.Namespace
-	9,  // 12: varve.cluster.Delta.root_replica_set:type_name -> varve.cluster.ReplicaSet
-	16, // 13: varve.cluster.Delta.keys:type_name -> varve.cluster.Key
-	4,  // 14: varve.cluster.Delta.homes:type_name -> varve.cluster.Home
-	15, // 15: varve.cluster.Delta.rest_clock:type_name -> varve.cluster.RestClock
-	29, // 16: varve.cluster.Delta.eras:type_name -> varve.cluster.Eras
-	24, // 17: varve.cluster.Command.create_namespace:type_name -> varve.cluster.CreateNamespace
-	27, // 18: varve.cluster.Command.delete_namespace:type_name -> varve.cluster.DeleteNamespace
-	19, // 19: varve.cluster.Command.join:type_name -> varve.cluster.Join
-	20, // 20: varve.cluster.Command.update_node:type_name -> varve.cluster.UpdateNode
-	21, // 21: varve.cluster.Command.remove_node:type_name -> varve.cluster.RemoveNode
-	22, // 22: varve.cluster.Command.changeReplicas:type_name -> varve.cluster.ChangeReplicas
-	16, // 23: varve.cluster.Command.put_key:type_name -> varve.cluster.Key
-	25, // 24: varve.cluster.Command.bind_call:type_name -> varve.cluster.BindCall
-	30, // 25: varve.cluster.Command.end_era:type_name -> varve.cluster.EndEra
-	31, // 26: varve.cluster.Command.choose_survivor:type_name -> varve.cluster.ChooseSurvivor
-	32, // 27: varve.cluster.Command.begin_era:type_name -> varve.cluster.BeginEra
-	35, // 28: varve.cluster.Command.change_keepers:type_name -> varve.cluster.ChangeKeepers
-	14, // 29: varve.cluster.Command.reserve_era:type_name -> varve.cluster.ReserveEra
-	37, // 30: varve.cluster.Command.raise_level:type_name -> varve.cluster.RaiseLevel
-	3,  // 31: varve.cluster.Join.node:type_name -> varve.cluster.Node
-	21, // 32: varve.cluster.RemoveNode.others:type_name -> varve.cluster.RemoveNode
-	23, // 33: varve.cluster.ChangeReplicas.changes:type_name -> varve.cluster.ReplicaChange
-	4,  // 34: varve.cluster.ChangeReplicas.homes:type_name -> varve.cluster.Home
-	1,  // 35: varve.cluster.ReplicaChange.act:type_name -> varve.cluster.Act
-	38, // 36: varve.cluster.CreateNamespace.settings:type_name -> varve.v1.Settings
-	11, // 37: varve.cluster.DeleteNamespace.tombstone:type_name -> varve.cluster.Tombstone
-	40, // 38: varve.cluster.Result.error:type_name -> varve.v1.Error
-	7,  // 39: varve.cluster.Result.disk:type_name -> varve.cluster.Disk
-	33, // 40: varve.cluster.ChooseSurvivor.backup:type_name -> varve.cluster.BackupEnd
-	17, // 41: varve.cluster.BeginEra.map:type_name -> varve.cluster.Delta
-	2,  // 42: varve.cluster.Keepers.lack:type_name -> varve.cluster.Lack
-	36, // 43: varve.cluster.ChangeKeepers.changes:type_name -> varve.cluster.KeepersChange
-	2,  // 44: varve.cluster.KeepersChange.lack:type_name -> varve.cluster.Lack
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	40, // 9: varve.cluster.Key.grants:type_name -> varve.v1.Grant
+	40, // 10: varve.cluster.Key.limited_grants:type_name -> varve.v1.Grant
+	17, // 11: varve.cluster.Key.secret:type_name -> varve.cluster.Secret
+	3,  // 12: varve.cluster.Delta.nodes:type_name -> varve.cluster.Node
+	8,  // 13: varve.cluster.Delta.namespaces:type_name -> varve.cluster.Namespace
+	9,  // 14: varve.cluster.Delta.root_replica_set:type_name -> varve.cluster.ReplicaSet
+	16, // 15: varve.cluster.Delta.keys:type_name -> varve.cluster.Key
+	4,  // 16: varve.cluster.Delta.homes:type_name -> varve.cluster.Home
+	15, // 17: varve.cluster.Delta.rest_clock:type_name -> varve.cluster.RestClock
+	30, // 18: varve.cluster.Delta.eras:type_name -> varve.cluster.Eras
+	25, // 19: varve.cluster.Command.create_namespace:type_name -> varve.cluster.CreateNamespace
+	28, // 20: varve.cluster.Command.delete_namespace:type_name -> varve.cluster.DeleteNamespace
+	20, // 21: varve.cluster.Command.join:type_name -> varve.cluster.Join
+	21, // 22: varve.cluster.Command.update_node:type_name -> varve.cluster.UpdateNode
+	22, // 23: varve.cluster.Command.remove_node:type_name -> varve.cluster.RemoveNode
+	23, // 24: varve.cluster.Command.changeReplicas:type_name -> varve.cluster.ChangeReplicas
+	16, // 25: varve.cluster.Command.put_key:type_name -> varve.cluster.Key
+	26, // 26: varve.cluster.Command.bind_call:type_name -> varve.cluster.BindCall
+	31, // 27: varve.cluster.Command.end_era:type_name -> varve.cluster.EndEra
+	32, // 28: varve.cluster.Command.choose_survivor:type_name -> varve.cluster.ChooseSurvivor
+	33, // 29: varve.cluster.Command.begin_era:type_name -> varve.cluster.BeginEra
+	36, // 30: varve.cluster.Command.change_keepers:type_name -> varve.cluster.ChangeKeepers
+	14, // 31: varve.cluster.Command.reserve_era:type_name -> varve.cluster.ReserveEra
+	38, // 32: varve.cluster.Command.raise_level:type_name -> varve.cluster.RaiseLevel
+	3,  // 33: varve.cluster.Join.node:type_name -> varve.cluster.Node
+	22, // 34: varve.cluster.RemoveNode.others:type_name -> varve.cluster.RemoveNode
+	24, // 35: varve.cluster.ChangeReplicas.changes:type_name -> varve.cluster.ReplicaChange
+	4,  // 36: varve.cluster.ChangeReplicas.homes:type_name -> varve.cluster.Home
+	1,  // 37: varve.cluster.ReplicaChange.act:type_name -> varve.cluster.Act
+	39, // 38: varve.cluster.CreateNamespace.settings:type_name -> varve.v1.Settings
+	11, // 39: varve.cluster.DeleteNamespace.tombstone:type_name -> varve.cluster.Tombstone
+	41, // 40: varve.cluster.Result.error:type_name -> varve.v1.Error
+	7,  // 41: varve.cluster.Result.disk:type_name -> varve.cluster.Disk
+	34, // 42: varve.cluster.ChooseSurvivor.backup:type_name -> varve.cluster.BackupEnd
+	18, // 43: varve.cluster.BeginEra.map:type_name -> varve.cluster.Delta
+	2,  // 44: varve.cluster.Keepers.lack:type_name -> varve.cluster.Lack
+	37, // 45: varve.cluster.ChangeKeepers.changes:type_name -> varve.cluster.KeepersChange
+	2,  // 46: varve.cluster.KeepersChange.lack:type_name -> varve.cluster.Lack
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_cluster_proto_init() }
@@ -3979,7 +4081,7 @@ func file_clusterpb_cluster_proto_init() {
 	if File_clusterpb_cluster_proto != nil {
 		return
 	}
-	file_clusterpb_cluster_proto_msgTypes[15].OneofWrappers = []any{
+	file_clusterpb_cluster_proto_msgTypes[16].OneofWrappers = []any{
 		(*Command_CreateNamespace)(nil),
 		(*Command_DeleteNamespace)(nil),
 		(*Command_Join)(nil),
@@ -3996,15 +4098,15 @@ func file_clusterpb_cluster_proto_init() {
 		(*Command_ReserveEra)(nil),
 		(*Command_RaiseLevel)(nil),
 	}
-	file_clusterpb_cluster_proto_msgTypes[17].OneofWrappers = []any{}
-	file_clusterpb_cluster_proto_msgTypes[23].OneofWrappers = []any{}
+	file_clusterpb_cluster_proto_msgTypes[18].OneofWrappers = []any{}
+	file_clusterpb_cluster_proto_msgTypes[24].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_clusterpb_cluster_proto_rawDesc), len(file_clusterpb_cluster_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   35,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

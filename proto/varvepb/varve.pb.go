@@ -913,9 +913,14 @@ func (x *LostFile) GetBlocks() []*Block {
 }
 
 type Grant struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Namespace     string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
-	Right         Right                  `protobuf:"varint,2,opt,name=right,proto3,enum=varve.v1.Right" json:"right,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// With "*" at its end, it is every namespace whose name begins so, now or later.
+	Namespace string `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	Right     Right  `protobuf:"varint,2,opt,name=right,proto3,enum=varve.v1.Right" json:"right,omitempty"`
+	// Limits a READ to this snapshot, without its history.
+	Snapshot string `protobuf:"bytes,175,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	// Limits a READ or a WRITE to this folder, which ends in "/".
+	Folder        string `protobuf:"bytes,176,opt,name=folder,proto3" json:"folder,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -964,6 +969,20 @@ func (x *Grant) GetRight() Right {
 	return Right_NONE
 }
 
+func (x *Grant) GetSnapshot() string {
+	if x != nil {
+		return x.Snapshot
+	}
+	return ""
+}
+
+func (x *Grant) GetFolder() string {
+	if x != nil {
+		return x.Folder
+	}
+	return ""
+}
+
 type Key struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Name      string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -974,7 +993,9 @@ type Key struct {
 	// In the order of their namespaces.
 	Grants []*Grant `protobuf:"bytes,5,rep,name=grants,proto3" json:"grants,omitempty"`
 	// Always empty: while a gateway has not heard of a revocation, RevokeKey answers with an Error that names it.
-	UnheardBy     []string `protobuf:"bytes,215,rep,name=unheard_by,json=unheardBy,proto3" json:"unheard_by,omitempty"`
+	UnheardBy []string `protobuf:"bytes,215,rep,name=unheard_by,json=unheardBy,proto3" json:"unheard_by,omitempty"`
+	// The first second at which it no longer works, or 0.
+	ExpiresUnix   int64 `protobuf:"varint,175,opt,name=expires_unix,json=expiresUnix,proto3" json:"expires_unix,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1051,13 +1072,22 @@ func (x *Key) GetUnheardBy() []string {
 	return nil
 }
 
+func (x *Key) GetExpiresUnix() int64 {
+	if x != nil {
+		return x.ExpiresUnix
+	}
+	return 0
+}
+
 type CreateKeyRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Admin  bool                   `protobuf:"varint,2,opt,name=admin,proto3" json:"admin,omitempty"`
 	Grants []*Grant               `protobuf:"bytes,3,rep,name=grants,proto3" json:"grants,omitempty"`
 	// 16 random bytes, to be kept secret, which make a retry return the same key. A gateway makes them up if they are left out.
-	Nonce         []byte `protobuf:"bytes,4,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Nonce []byte `protobuf:"bytes,4,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// For how long it works. 0 means until it is revoked.
+	LifeSeconds   uint64 `protobuf:"varint,175,opt,name=life_seconds,json=lifeSeconds,proto3" json:"life_seconds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1120,10 +1150,17 @@ func (x *CreateKeyRequest) GetNonce() []byte {
 	return nil
 }
 
+func (x *CreateKeyRequest) GetLifeSeconds() uint64 {
+	if x != nil {
+		return x.LifeSeconds
+	}
+	return 0
+}
+
 type UpdateKeyRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	// Each replaces the key's right in its namespace. The others stay.
+	// Each replaces the key's right in the same namespace, snapshot and folder. The others stay. NONE for a whole namespace takes all in it.
 	Grants []*Grant `protobuf:"bytes,2,rep,name=grants,proto3" json:"grants,omitempty"`
 	// As in DrainNodeRequest.
 	SeenEpoch     *uint64 `protobuf:"varint,100,opt,name=seen_epoch,json=seenEpoch,proto3,oneof" json:"seen_epoch,omitempty"`
@@ -3456,7 +3493,9 @@ type Namespace struct {
 	// The empty version that it began with. Builds that have no Feed leave it out.
 	Origin *uint64 `protobuf:"varint,270,opt,name=origin,proto3,oneof" json:"origin,omitempty"`
 	// Set while it is a mirror, and so takes no writes but imports. ListNamespaces sets it, without describing, for any that began as one.
-	Mirror        *Mirror `protobuf:"bytes,271,opt,name=mirror,proto3" json:"mirror,omitempty"`
+	Mirror *Mirror `protobuf:"bytes,271,opt,name=mirror,proto3" json:"mirror,omitempty"`
+	// The caller may read only a part of it, and so is told nothing that counts the rest. FindBlocks finds nothing for such a caller.
+	Limited       bool `protobuf:"varint,175,opt,name=limited,proto3" json:"limited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3657,6 +3696,13 @@ func (x *Namespace) GetMirror() *Mirror {
 		return x.Mirror
 	}
 	return nil
+}
+
+func (x *Namespace) GetLimited() bool {
+	if x != nil {
+		return x.Limited
+	}
+	return false
 }
 
 type CreateNamespaceRequest struct {
@@ -9372,10 +9418,12 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\n" +
 	"may_return\x18\x05 \x01(\bR\tmayReturn\x12\x17\n" +
 	"\x06branch\x18\xb6\x02 \x01(\tR\x06branch\x12(\n" +
-	"\x06blocks\x18\xcc\x04 \x03(\v2\x0f.varve.v1.BlockR\x06blocks\"L\n" +
+	"\x06blocks\x18\xcc\x04 \x03(\v2\x0f.varve.v1.BlockR\x06blocks\"\x82\x01\n" +
 	"\x05Grant\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12%\n" +
-	"\x05right\x18\x02 \x01(\x0e2\x0f.varve.v1.RightR\x05right\"\xb6\x01\n" +
+	"\x05right\x18\x02 \x01(\x0e2\x0f.varve.v1.RightR\x05right\x12\x1b\n" +
+	"\bsnapshot\x18\xaf\x01 \x01(\tR\bsnapshot\x12\x17\n" +
+	"\x06folder\x18\xb0\x01 \x01(\tR\x06folder\"\xda\x01\n" +
 	"\x03Key\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -9385,12 +9433,14 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\x05admin\x18\x04 \x01(\bR\x05admin\x12'\n" +
 	"\x06grants\x18\x05 \x03(\v2\x0f.varve.v1.GrantR\x06grants\x12\x1e\n" +
 	"\n" +
-	"unheard_by\x18\xd7\x01 \x03(\tR\tunheardBy\"{\n" +
+	"unheard_by\x18\xd7\x01 \x03(\tR\tunheardBy\x12\"\n" +
+	"\fexpires_unix\x18\xaf\x01 \x01(\x03R\vexpiresUnix\"\x9f\x01\n" +
 	"\x10CreateKeyRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05admin\x18\x02 \x01(\bR\x05admin\x12'\n" +
 	"\x06grants\x18\x03 \x03(\v2\x0f.varve.v1.GrantR\x06grants\x12\x14\n" +
-	"\x05nonce\x18\x04 \x01(\fR\x05nonce\"\x82\x01\n" +
+	"\x05nonce\x18\x04 \x01(\fR\x05nonce\x12\"\n" +
+	"\flife_seconds\x18\xaf\x01 \x01(\x04R\vlifeSeconds\"\x82\x01\n" +
 	"\x10UpdateKeyRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x06grants\x18\x02 \x03(\v2\x0f.varve.v1.GrantR\x06grants\x12\"\n" +
@@ -9597,7 +9647,7 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\x11_max_staged_bytesB\x13\n" +
 	"\x11_keep_keys_for_msB\x0e\n" +
 	"\f_quota_bytesB\v\n" +
-	"\t_hard_cap\"\xff\x05\n" +
+	"\t_hard_cap\"\x9a\x06\n" +
 	"\tNamespace\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x12\n" +
@@ -9625,7 +9675,8 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"recoveries\x18P \x03(\v2\x12.varve.v1.RecoveryR\n" +
 	"recoveries\x12\x1c\n" +
 	"\x06origin\x18\x8e\x02 \x01(\x04H\x00R\x06origin\x88\x01\x01\x12)\n" +
-	"\x06mirror\x18\x8f\x02 \x01(\v2\x10.varve.v1.MirrorR\x06mirrorB\t\n" +
+	"\x06mirror\x18\x8f\x02 \x01(\v2\x10.varve.v1.MirrorR\x06mirror\x12\x19\n" +
+	"\alimited\x18\xaf\x01 \x01(\bR\alimitedB\t\n" +
 	"\a_origin\"\xd5\x01\n" +
 	"\x16CreateNamespaceRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
