@@ -2283,6 +2283,7 @@ type CreateSnapshot struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Ref           string                 `protobuf:"bytes,2,opt,name=ref,proto3" json:"ref,omitempty"`
+	Folder        string                 `protobuf:"bytes,120,opt,name=folder,proto3" json:"folder,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2327,6 +2328,13 @@ func (x *CreateSnapshot) GetName() string {
 func (x *CreateSnapshot) GetRef() string {
 	if x != nil {
 		return x.Ref
+	}
+	return ""
+}
+
+func (x *CreateSnapshot) GetFolder() string {
+	if x != nil {
+		return x.Folder
 	}
 	return ""
 }
@@ -4523,7 +4531,11 @@ type ListTransactions struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Branches bool                   `protobuf:"varint,1,opt,name=branches,proto3" json:"branches,omitempty"`
 	// As in the API. It needs level 2.
-	EndedFrom     *string `protobuf:"bytes,600,opt,name=ended_from,json=endedFrom,proto3,oneof" json:"ended_from,omitempty"`
+	EndedFrom *string `protobuf:"bytes,600,opt,name=ended_from,json=endedFrom,proto3,oneof" json:"ended_from,omitempty"`
+	// So are these, from level 3 on.
+	From          uint64 `protobuf:"varint,120,opt,name=from,proto3" json:"from,omitempty"`
+	Author        string `protobuf:"bytes,121,opt,name=author,proto3" json:"author,omitempty"`
+	Ref           string `protobuf:"bytes,122,opt,name=ref,proto3" json:"ref,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4568,6 +4580,27 @@ func (x *ListTransactions) GetBranches() bool {
 func (x *ListTransactions) GetEndedFrom() string {
 	if x != nil && x.EndedFrom != nil {
 		return *x.EndedFrom
+	}
+	return ""
+}
+
+func (x *ListTransactions) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *ListTransactions) GetAuthor() string {
+	if x != nil {
+		return x.Author
+	}
+	return ""
+}
+
+func (x *ListTransactions) GetRef() string {
+	if x != nil {
+		return x.Ref
 	}
 	return ""
 }
@@ -6218,7 +6251,9 @@ type Counted struct {
 	// The zones that its log has been told of are too few for one of its packs' schemes. The map may have more by now.
 	TooFewZones bool `protobuf:"varint,225,opt,name=too_few_zones,json=tooFewZones,proto3" json:"too_few_zones,omitempty"`
 	// The last command that the replica has applied, by which the newer of two counts is known.
-	Applied       uint64 `protobuf:"varint,311,opt,name=applied,proto3" json:"applied,omitempty"`
+	Applied uint64 `protobuf:"varint,311,opt,name=applied,proto3" json:"applied,omitempty"`
+	// As in the header's OpenCounts.
+	LargestHolder *varvepb.OpenTransactions `protobuf:"bytes,120,opt,name=largest_holder,json=largestHolder,proto3" json:"largest_holder,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6398,6 +6433,13 @@ func (x *Counted) GetApplied() uint64 {
 		return x.Applied
 	}
 	return 0
+}
+
+func (x *Counted) GetLargestHolder() *varvepb.OpenTransactions {
+	if x != nil {
+		return x.LargestHolder
+	}
+	return nil
 }
 
 // FindCall asks after a call that goes by its name alone.
@@ -6751,10 +6793,11 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\rkeepers_epoch\x18\x02 \x01(\x04R\fkeepersEpoch\"7\n" +
 	"\aAwaited\x12\x12\n" +
 	"\x04made\x18\x01 \x01(\x04R\x04made\x12\x18\n" +
-	"\aremoved\x18\x02 \x01(\x04R\aremoved\"6\n" +
+	"\aremoved\x18\x02 \x01(\x04R\aremoved\"N\n" +
 	"\x0eCreateSnapshot\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
-	"\x03ref\x18\x02 \x01(\tR\x03ref\"F\n" +
+	"\x03ref\x18\x02 \x01(\tR\x03ref\x12\x16\n" +
+	"\x06folder\x18x \x01(\tR\x06folder\"F\n" +
 	"\x0eDeleteSnapshot\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vsay_removed\x18\x93\x02 \x01(\bR\n" +
@@ -6952,11 +6995,14 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"overwrites\x12\x12\n" +
 	"\x04head\x18\n" +
 	" \x01(\x04R\x04head\x12\x16\n" +
-	"\x06ranges\x18\v \x03(\rR\x06ranges\"b\n" +
+	"\x06ranges\x18\v \x03(\rR\x06ranges\"\xa0\x01\n" +
 	"\x10ListTransactions\x12\x1a\n" +
 	"\bbranches\x18\x01 \x01(\bR\bbranches\x12#\n" +
 	"\n" +
-	"ended_from\x18\xd8\x04 \x01(\tH\x00R\tendedFrom\x88\x01\x01B\r\n" +
+	"ended_from\x18\xd8\x04 \x01(\tH\x00R\tendedFrom\x88\x01\x01\x12\x12\n" +
+	"\x04from\x18x \x01(\x04R\x04from\x12\x16\n" +
+	"\x06author\x18y \x01(\tR\x06author\x12\x10\n" +
+	"\x03ref\x18z \x01(\tR\x03refB\r\n" +
 	"\v_ended_from\"4\n" +
 	"\x05Judge\x12\x14\n" +
 	"\x05names\x18\x01 \x01(\fR\x05names\x12\x15\n" +
@@ -7119,7 +7165,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x06blocks\x18\x0f \x03(\v2\x12.varve.block.BlockR\x06blocks\x12<\n" +
 	"\x0fprevious_copies\x18\xaf\x01 \x03(\v2\x12.varve.block.PlaceR\x0epreviousCopies\x12%\n" +
 	"\x05error\x18d \x01(\v2\x0f.varve.v1.ErrorR\x05error\x12\x1c\n" +
-	"\tunchanged\x18e \x01(\bR\tunchanged\"\xd7\x05\n" +
+	"\tunchanged\x18e \x01(\bR\tunchanged\"\x9a\x06\n" +
 	"\aCounted\x12\x1a\n" +
 	"\bdegraded\x18\x01 \x01(\x04R\bdegraded\x12\x12\n" +
 	"\x04lost\x18\x02 \x01(\x04R\x04lost\x12\x12\n" +
@@ -7146,7 +7192,8 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x0emissing_shards\x18\x19 \x01(\x04R\rmissingShards\x12*\n" +
 	"\aschemes\x18A \x03(\v2\x10.varve.v1.SchemeR\aschemes\x12#\n" +
 	"\rtoo_few_zones\x18\xe1\x01 \x01(\bR\vtooFewZones\x12\x19\n" +
-	"\aapplied\x18\xb7\x02 \x01(\x04R\aappliedB\x0f\n" +
+	"\aapplied\x18\xb7\x02 \x01(\x04R\aapplied\x12A\n" +
+	"\x0elargest_holder\x18x \x01(\v2\x1a.varve.v1.OpenTransactionsR\rlargestHolderB\x0f\n" +
 	"\r_least_marginJ\x04\b\x03\x10\x04\"|\n" +
 	"\bFindCall\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\fR\x04call\x122\n" +
@@ -7289,6 +7336,7 @@ var file_namespacepb_commands_proto_goTypes = []any{
 	(*varvepb.FeedResponse)(nil),             // 114: varve.v1.FeedResponse
 	(*varvepb.UsedKeys)(nil),                 // 115: varve.v1.UsedKeys
 	(*varvepb.File)(nil),                     // 116: varve.v1.File
+	(*varvepb.OpenTransactions)(nil),         // 117: varve.v1.OpenTransactions
 }
 var file_namespacepb_commands_proto_depIdxs = []int32{
 	73,  // 0: varve.namespace.Entry.first_settings:type_name -> varve.v1.Settings
@@ -7459,13 +7507,14 @@ var file_namespacepb_commands_proto_depIdxs = []int32{
 	94,  // 165: varve.namespace.Counted.held_widest:type_name -> varve.v1.Scheme
 	73,  // 166: varve.namespace.Counted.settings:type_name -> varve.v1.Settings
 	94,  // 167: varve.namespace.Counted.schemes:type_name -> varve.v1.Scheme
-	80,  // 168: varve.namespace.FindCall.attempt:type_name -> varve.namespace.Attempt
-	110, // 169: varve.namespace.PreviousCopies.Found.places:type_name -> varve.block.Place
-	170, // [170:170] is the sub-list for method output_type
-	170, // [170:170] is the sub-list for method input_type
-	170, // [170:170] is the sub-list for extension type_name
-	170, // [170:170] is the sub-list for extension extendee
-	0,   // [0:170] is the sub-list for field type_name
+	117, // 168: varve.namespace.Counted.largest_holder:type_name -> varve.v1.OpenTransactions
+	80,  // 169: varve.namespace.FindCall.attempt:type_name -> varve.namespace.Attempt
+	110, // 170: varve.namespace.PreviousCopies.Found.places:type_name -> varve.block.Place
+	171, // [171:171] is the sub-list for method output_type
+	171, // [171:171] is the sub-list for method input_type
+	171, // [171:171] is the sub-list for extension type_name
+	171, // [171:171] is the sub-list for extension extendee
+	0,   // [0:171] is the sub-list for field type_name
 }
 
 func init() { file_namespacepb_commands_proto_init() }

@@ -842,8 +842,10 @@ type Listed struct {
 	// It stands for all the paths that begin with its own.
 	RolledUp bool `protobuf:"varint,4,opt,name=rolled_up,json=rolledUp,proto3" json:"rolled_up,omitempty"`
 	// Among versions: this one deleted the path; it is the path's newest.
-	Deleted       bool `protobuf:"varint,5,opt,name=deleted,proto3" json:"deleted,omitempty"`
-	Latest        bool `protobuf:"varint,6,opt,name=latest,proto3" json:"latest,omitempty"`
+	Deleted bool `protobuf:"varint,5,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	Latest  bool `protobuf:"varint,6,opt,name=latest,proto3" json:"latest,omitempty"`
+	// Among versions, for a file whose own has been thinned out: a kept one that has it.
+	KeptIn        uint64 `protobuf:"varint,120,opt,name=kept_in,json=keptIn,proto3" json:"kept_in,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -920,6 +922,13 @@ func (x *Listed) GetLatest() bool {
 	return false
 }
 
+func (x *Listed) GetKeptIn() uint64 {
+	if x != nil {
+		return x.KeptIn
+	}
+	return 0
+}
+
 var File_namespacepb_objects_proto protoreflect.FileDescriptor
 
 const file_namespacepb_objects_proto_rawDesc = "" +
@@ -977,14 +986,15 @@ const file_namespacepb_objects_proto_rawDesc = "" +
 	"\x02at\x18\x05 \x01(\x04R\x02at\x12/\n" +
 	"\x06upload\x18\x06 \x01(\v2\x17.varve.namespace.UploadR\x06upload\x12\x14\n" +
 	"\x05began\x18x \x01(\x04R\x05began\x129\n" +
-	"\tcompleted\x18n \x01(\v2\x1b.varve.namespace.CompletionR\tcompleted\"\xd8\x01\n" +
+	"\tcompleted\x18n \x01(\v2\x1b.varve.namespace.CompletionR\tcompleted\"\xf1\x01\n" +
 	"\x06Listed\x12\"\n" +
 	"\x04file\x18\x01 \x01(\v2\x0e.varve.v1.FileR\x04file\x12/\n" +
 	"\x06object\x18\x02 \x01(\v2\x17.varve.namespace.ObjectR\x06object\x12*\n" +
 	"\x06blocks\x18\x03 \x03(\v2\x12.varve.block.BlockR\x06blocks\x12\x1b\n" +
 	"\trolled_up\x18\x04 \x01(\bR\brolledUp\x12\x18\n" +
 	"\adeleted\x18\x05 \x01(\bR\adeleted\x12\x16\n" +
-	"\x06latest\x18\x06 \x01(\bR\x06latest*>\n" +
+	"\x06latest\x18\x06 \x01(\bR\x06latest\x12\x17\n" +
+	"\akept_in\x18x \x01(\x04R\x06keptIn*>\n" +
 	"\x05Reuse\x12\x0e\n" +
 	"\n" +
 	"REUSE_HINT\x10\x00\x12\x13\n" +

@@ -237,6 +237,7 @@ func (m *Listed) CloneVT() *Listed {
 	r.RolledUp = m.RolledUp
 	r.Deleted = m.Deleted
 	r.Latest = m.Latest
+	r.KeptIn = m.KeptIn
 	if rhs := m.File; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *varvepb.File }); ok {
 			r.File = vtpb.CloneVT()
@@ -927,6 +928,13 @@ func (m *Listed) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.KeptIn != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeptIn))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.Latest {
 		i--
 		if m.Latest {
@@ -1309,6 +1317,9 @@ func (m *Listed) SizeVT() (n int) {
 	}
 	if m.Latest {
 		n += 2
+	}
+	if m.KeptIn != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.KeptIn))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3172,6 +3183,25 @@ func (m *Listed) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Latest = bool(v != 0)
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeptIn", wireType)
+			}
+			m.KeptIn = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeptIn |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

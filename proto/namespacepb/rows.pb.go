@@ -73,7 +73,7 @@ func (x Transaction_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Transaction_Kind.Descriptor instead.
 func (Transaction_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{22, 0}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{25, 0}
 }
 
 type Header struct {
@@ -201,8 +201,10 @@ type Header struct {
 	// Rows of the index of deletions. Up to the next version, deletions that no row speaks of may have been forgotten anywhere.
 	NotedDeletions     uint64 `protobuf:"varint,46,opt,name=noted_deletions,json=notedDeletions,proto3" json:"noted_deletions,omitempty"`
 	DeletionsForgotten uint64 `protobuf:"varint,47,opt,name=deletions_forgotten,json=deletionsForgotten,proto3" json:"deletions_forgotten,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Set while thinning keeps some version.
+	Thinning      *Thinning `protobuf:"bytes,120,opt,name=thinning,proto3" json:"thinning,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Header) Reset() {
@@ -753,6 +755,13 @@ func (x *Header) GetDeletionsForgotten() uint64 {
 	return 0
 }
 
+func (x *Header) GetThinning() *Thinning {
+	if x != nil {
+		return x.Thinning
+	}
+	return nil
+}
+
 // OpenCounts sum up the leases, as a namespace's description has them.
 type OpenCounts struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -761,6 +770,8 @@ type OpenCounts struct {
 	StagedBytes  uint64                 `protobuf:"varint,3,opt,name=staged_bytes,json=stagedBytes,proto3" json:"staged_bytes,omitempty"`
 	// The part of those that is not under the cap.
 	UncappedBytes uint64 `protobuf:"varint,160,opt,name=uncapped_bytes,json=uncappedBytes,proto3" json:"uncapped_bytes,omitempty"`
+	// From level 3 on, while transactions are many or stage much. It names no namespace.
+	LargestHolder *varvepb.OpenTransactions `protobuf:"bytes,120,opt,name=largest_holder,json=largestHolder,proto3" json:"largest_holder,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -821,6 +832,13 @@ func (x *OpenCounts) GetUncappedBytes() uint64 {
 		return x.UncappedBytes
 	}
 	return 0
+}
+
+func (x *OpenCounts) GetLargestHolder() *varvepb.OpenTransactions {
+	if x != nil {
+		return x.LargestHolder
+	}
+	return nil
 }
 
 // Freeze keeps the writers of a write's changed sources waiting until its next attempt.
@@ -1952,7 +1970,9 @@ type Snapshot struct {
 	Deleted         bool  `protobuf:"varint,3,opt,name=deleted,proto3" json:"deleted,omitempty"`
 	CommittedUnixMs int64 `protobuf:"varint,4,opt,name=committed_unix_ms,json=committedUnixMs,proto3" json:"committed_unix_ms,omitempty"`
 	// The entry that made it, or else removed it. At level 0 it is not set.
-	ChangedIndex  uint64 `protobuf:"varint,250,opt,name=changed_index,json=changedIndex,proto3" json:"changed_index,omitempty"`
+	ChangedIndex uint64 `protobuf:"varint,250,opt,name=changed_index,json=changedIndex,proto3" json:"changed_index,omitempty"`
+	// Set if it has only this folder. It then has a folder's pin, and does not keep its version.
+	Folder        string `protobuf:"bytes,120,opt,name=folder,proto3" json:"folder,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2022,6 +2042,13 @@ func (x *Snapshot) GetChangedIndex() uint64 {
 	return 0
 }
 
+func (x *Snapshot) GetFolder() string {
+	if x != nil {
+		return x.Folder
+	}
+	return ""
+}
+
 // Pin keeps a version whatever the retention.
 type Pin struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2086,6 +2113,175 @@ func (x *Pin) GetVersion() *Version {
 	return nil
 }
 
+// FolderPin keeps the files that one folder has at a version.
+type FolderPin struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Folder        string                 `protobuf:"bytes,2,opt,name=folder,proto3" json:"folder,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FolderPin) Reset() {
+	*x = FolderPin{}
+	mi := &file_namespacepb_rows_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FolderPin) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FolderPin) ProtoMessage() {}
+
+func (x *FolderPin) ProtoReflect() protoreflect.Message {
+	mi := &file_namespacepb_rows_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FolderPin.ProtoReflect.Descriptor instead.
+func (*FolderPin) Descriptor() ([]byte, []int) {
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *FolderPin) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *FolderPin) GetFolder() string {
+	if x != nil {
+		return x.Folder
+	}
+	return ""
+}
+
+// Thinned is a version that has a pin as the last of its hour.
+type Thinned struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Kept  *varvepb.Kept          `protobuf:"bytes,1,opt,name=kept,proto3" json:"kept,omitempty"`
+	// The logged time at which the next version took its place, from which it ages.
+	ReplacedMs    uint64 `protobuf:"varint,2,opt,name=replaced_ms,json=replacedMs,proto3" json:"replaced_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Thinned) Reset() {
+	*x = Thinned{}
+	mi := &file_namespacepb_rows_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Thinned) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Thinned) ProtoMessage() {}
+
+func (x *Thinned) ProtoReflect() protoreflect.Message {
+	mi := &file_namespacepb_rows_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Thinned.ProtoReflect.Descriptor instead.
+func (*Thinned) Descriptor() ([]byte, []int) {
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Thinned) GetKept() *varvepb.Kept {
+	if x != nil {
+		return x.Kept
+	}
+	return nil
+}
+
+func (x *Thinned) GetReplacedMs() uint64 {
+	if x != nil {
+		return x.ReplacedMs
+	}
+	return 0
+}
+
+// Thinning sums up the table of thinned versions.
+type Thinning struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Count uint64                 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
+	// The oldest that is not the last of its day, and the oldest that is. Of each kind they expire in order.
+	FirstHourly   *Thinned `protobuf:"bytes,2,opt,name=first_hourly,json=firstHourly,proto3" json:"first_hourly,omitempty"`
+	FirstDaily    *Thinned `protobuf:"bytes,3,opt,name=first_daily,json=firstDaily,proto3" json:"first_daily,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Thinning) Reset() {
+	*x = Thinning{}
+	mi := &file_namespacepb_rows_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Thinning) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Thinning) ProtoMessage() {}
+
+func (x *Thinning) ProtoReflect() protoreflect.Message {
+	mi := &file_namespacepb_rows_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Thinning.ProtoReflect.Descriptor instead.
+func (*Thinning) Descriptor() ([]byte, []int) {
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *Thinning) GetCount() uint64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *Thinning) GetFirstHourly() *Thinned {
+	if x != nil {
+		return x.FirstHourly
+	}
+	return nil
+}
+
+func (x *Thinning) GetFirstDaily() *Thinned {
+	if x != nil {
+		return x.FirstDaily
+	}
+	return nil
+}
+
 // Cleanup is some rows that are to be let go: the intents, claims, changes or holds of a transaction, or else the kept files
 // of a range of versions, if no pin needs them any more.
 type Cleanup struct {
@@ -2098,7 +2294,7 @@ type Cleanup struct {
 
 func (x *Cleanup) Reset() {
 	*x = Cleanup{}
-	mi := &file_namespacepb_rows_proto_msgTypes[16]
+	mi := &file_namespacepb_rows_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2110,7 +2306,7 @@ func (x *Cleanup) String() string {
 func (*Cleanup) ProtoMessage() {}
 
 func (x *Cleanup) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[16]
+	mi := &file_namespacepb_rows_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2123,7 +2319,7 @@ func (x *Cleanup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cleanup.ProtoReflect.Descriptor instead.
 func (*Cleanup) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{16}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Cleanup) GetFrom() []byte {
@@ -2150,7 +2346,7 @@ type Forgotten struct {
 
 func (x *Forgotten) Reset() {
 	*x = Forgotten{}
-	mi := &file_namespacepb_rows_proto_msgTypes[17]
+	mi := &file_namespacepb_rows_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2162,7 +2358,7 @@ func (x *Forgotten) String() string {
 func (*Forgotten) ProtoMessage() {}
 
 func (x *Forgotten) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[17]
+	mi := &file_namespacepb_rows_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2175,7 +2371,7 @@ func (x *Forgotten) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forgotten.ProtoReflect.Descriptor instead.
 func (*Forgotten) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{17}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Forgotten) GetVersion() uint64 {
@@ -2197,7 +2393,7 @@ type Places struct {
 
 func (x *Places) Reset() {
 	*x = Places{}
-	mi := &file_namespacepb_rows_proto_msgTypes[18]
+	mi := &file_namespacepb_rows_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2209,7 +2405,7 @@ func (x *Places) String() string {
 func (*Places) ProtoMessage() {}
 
 func (x *Places) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[18]
+	mi := &file_namespacepb_rows_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2222,7 +2418,7 @@ func (x *Places) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Places.ProtoReflect.Descriptor instead.
 func (*Places) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{18}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Places) GetGiven() []uint32 {
@@ -2250,7 +2446,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_namespacepb_rows_proto_msgTypes[19]
+	mi := &file_namespacepb_rows_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2262,7 +2458,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[19]
+	mi := &file_namespacepb_rows_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2275,7 +2471,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{19}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Claim) GetShallow() bool {
@@ -2294,7 +2490,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_namespacepb_rows_proto_msgTypes[20]
+	mi := &file_namespacepb_rows_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2306,7 +2502,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[20]
+	mi := &file_namespacepb_rows_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2319,7 +2515,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{20}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{23}
 }
 
 type Lease struct {
@@ -2349,7 +2545,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_namespacepb_rows_proto_msgTypes[21]
+	mi := &file_namespacepb_rows_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2361,7 +2557,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[21]
+	mi := &file_namespacepb_rows_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2374,7 +2570,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{21}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Lease) GetId() uint64 {
@@ -2529,14 +2725,16 @@ type Transaction struct {
 	// It began at level 2, and so has had all its `absences`. Those of any other are left out, since a repeat would have more.
 	CountsAbsences bool `protobuf:"varint,832,opt,name=counts_absences,json=countsAbsences,proto3" json:"counts_absences,omitempty"`
 	// Set if it began at level 2, until they are too many.
-	Refusals      *Refusals `protobuf:"bytes,833,opt,name=refusals,proto3" json:"refusals,omitempty"`
+	Refusals *Refusals `protobuf:"bytes,833,opt,name=refusals,proto3" json:"refusals,omitempty"`
+	// The folders' snapshots that it holds or that its jobs read. A hold of one has that first, and nothing in `pinned`.
+	PinnedFolders []*FolderPin `protobuf:"bytes,121,rep,name=pinned_folders,json=pinnedFolders,proto3" json:"pinned_folders,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Transaction) Reset() {
 	*x = Transaction{}
-	mi := &file_namespacepb_rows_proto_msgTypes[22]
+	mi := &file_namespacepb_rows_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2548,7 +2746,7 @@ func (x *Transaction) String() string {
 func (*Transaction) ProtoMessage() {}
 
 func (x *Transaction) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[22]
+	mi := &file_namespacepb_rows_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2561,7 +2759,7 @@ func (x *Transaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transaction.ProtoReflect.Descriptor instead.
 func (*Transaction) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{22}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Transaction) GetRef() string {
@@ -2830,6 +3028,13 @@ func (x *Transaction) GetRefusals() *Refusals {
 	return nil
 }
 
+func (x *Transaction) GetPinnedFolders() []*FolderPin {
+	if x != nil {
+		return x.PinnedFolders
+	}
+	return nil
+}
+
 // Repeat marks the transaction of a job that runs again.
 type Repeat struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2845,7 +3050,7 @@ type Repeat struct {
 
 func (x *Repeat) Reset() {
 	*x = Repeat{}
-	mi := &file_namespacepb_rows_proto_msgTypes[23]
+	mi := &file_namespacepb_rows_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2857,7 +3062,7 @@ func (x *Repeat) String() string {
 func (*Repeat) ProtoMessage() {}
 
 func (x *Repeat) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[23]
+	mi := &file_namespacepb_rows_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2870,7 +3075,7 @@ func (x *Repeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Repeat.ProtoReflect.Descriptor instead.
 func (*Repeat) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{23}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Repeat) GetVersion() uint64 {
@@ -2904,7 +3109,7 @@ type Refusals struct {
 
 func (x *Refusals) Reset() {
 	*x = Refusals{}
-	mi := &file_namespacepb_rows_proto_msgTypes[24]
+	mi := &file_namespacepb_rows_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2916,7 +3121,7 @@ func (x *Refusals) String() string {
 func (*Refusals) ProtoMessage() {}
 
 func (x *Refusals) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[24]
+	mi := &file_namespacepb_rows_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2929,7 +3134,7 @@ func (x *Refusals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusals.ProtoReflect.Descriptor instead.
 func (*Refusals) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{24}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Refusals) GetListed() []*RefusedWrite {
@@ -2953,7 +3158,7 @@ type RefusedWrite struct {
 
 func (x *RefusedWrite) Reset() {
 	*x = RefusedWrite{}
-	mi := &file_namespacepb_rows_proto_msgTypes[25]
+	mi := &file_namespacepb_rows_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2965,7 +3170,7 @@ func (x *RefusedWrite) String() string {
 func (*RefusedWrite) ProtoMessage() {}
 
 func (x *RefusedWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[25]
+	mi := &file_namespacepb_rows_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2978,7 +3183,7 @@ func (x *RefusedWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefusedWrite.ProtoReflect.Descriptor instead.
 func (*RefusedWrite) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{25}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RefusedWrite) GetWrite() uint64 {
@@ -3018,7 +3223,7 @@ type Sources struct {
 
 func (x *Sources) Reset() {
 	*x = Sources{}
-	mi := &file_namespacepb_rows_proto_msgTypes[26]
+	mi := &file_namespacepb_rows_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3030,7 +3235,7 @@ func (x *Sources) String() string {
 func (*Sources) ProtoMessage() {}
 
 func (x *Sources) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[26]
+	mi := &file_namespacepb_rows_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3043,7 +3248,7 @@ func (x *Sources) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sources.ProtoReflect.Descriptor instead.
 func (*Sources) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{26}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Sources) GetListed() []*Source {
@@ -3087,7 +3292,7 @@ type Source struct {
 
 func (x *Source) Reset() {
 	*x = Source{}
-	mi := &file_namespacepb_rows_proto_msgTypes[27]
+	mi := &file_namespacepb_rows_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3099,7 +3304,7 @@ func (x *Source) String() string {
 func (*Source) ProtoMessage() {}
 
 func (x *Source) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[27]
+	mi := &file_namespacepb_rows_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3112,7 +3317,7 @@ func (x *Source) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Source.ProtoReflect.Descriptor instead.
 func (*Source) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{27}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Source) GetRef() string {
@@ -3150,14 +3355,16 @@ type Job struct {
 	// As in a Commit. A branch's job fails its trial if it takes a later file.
 	CopiesHead *uint64 `protobuf:"varint,518,opt,name=copies_head,json=copiesHead,proto3,oneof" json:"copies_head,omitempty"`
 	// From level 2: about what it has yet to write, as its trial has found. The replicas' nodes keep that much room.
-	OwedBytes     uint64 `protobuf:"varint,4,opt,name=owed_bytes,json=owedBytes,proto3" json:"owed_bytes,omitempty"`
+	OwedBytes uint64 `protobuf:"varint,4,opt,name=owed_bytes,json=owedBytes,proto3" json:"owed_bytes,omitempty"`
+	// Set if it reads a folder's snapshot. Its change then names the version, of which only this folder is kept.
+	SourceFolder  string `protobuf:"bytes,122,opt,name=source_folder,json=sourceFolder,proto3" json:"source_folder,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_namespacepb_rows_proto_msgTypes[28]
+	mi := &file_namespacepb_rows_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3169,7 +3376,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[28]
+	mi := &file_namespacepb_rows_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3182,7 +3389,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{28}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Job) GetChange() *varvepb.Change {
@@ -3241,6 +3448,13 @@ func (x *Job) GetOwedBytes() uint64 {
 	return 0
 }
 
+func (x *Job) GetSourceFolder() string {
+	if x != nil {
+		return x.SourceFolder
+	}
+	return ""
+}
+
 // Waiter is a client's write that is answered when its job ends.
 type Waiter struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -3255,7 +3469,7 @@ type Waiter struct {
 
 func (x *Waiter) Reset() {
 	*x = Waiter{}
-	mi := &file_namespacepb_rows_proto_msgTypes[29]
+	mi := &file_namespacepb_rows_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3267,7 +3481,7 @@ func (x *Waiter) String() string {
 func (*Waiter) ProtoMessage() {}
 
 func (x *Waiter) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[29]
+	mi := &file_namespacepb_rows_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3280,7 +3494,7 @@ func (x *Waiter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Waiter.ProtoReflect.Descriptor instead.
 func (*Waiter) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{29}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Waiter) GetRequest() *varvepb.RequestId {
@@ -3350,7 +3564,7 @@ type Intent struct {
 
 func (x *Intent) Reset() {
 	*x = Intent{}
-	mi := &file_namespacepb_rows_proto_msgTypes[30]
+	mi := &file_namespacepb_rows_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3362,7 +3576,7 @@ func (x *Intent) String() string {
 func (*Intent) ProtoMessage() {}
 
 func (x *Intent) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[30]
+	mi := &file_namespacepb_rows_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3375,7 +3589,7 @@ func (x *Intent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intent.ProtoReflect.Descriptor instead.
 func (*Intent) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{30}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Intent) GetFile() *File {
@@ -3505,7 +3719,7 @@ type TransactionOutcome struct {
 
 func (x *TransactionOutcome) Reset() {
 	*x = TransactionOutcome{}
-	mi := &file_namespacepb_rows_proto_msgTypes[31]
+	mi := &file_namespacepb_rows_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3517,7 +3731,7 @@ func (x *TransactionOutcome) String() string {
 func (*TransactionOutcome) ProtoMessage() {}
 
 func (x *TransactionOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[31]
+	mi := &file_namespacepb_rows_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3530,7 +3744,7 @@ func (x *TransactionOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionOutcome.ProtoReflect.Descriptor instead.
 func (*TransactionOutcome) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{31}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *TransactionOutcome) GetLease() uint64 {
@@ -3607,7 +3821,7 @@ type Store struct {
 
 func (x *Store) Reset() {
 	*x = Store{}
-	mi := &file_namespacepb_rows_proto_msgTypes[32]
+	mi := &file_namespacepb_rows_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3619,7 +3833,7 @@ func (x *Store) String() string {
 func (*Store) ProtoMessage() {}
 
 func (x *Store) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[32]
+	mi := &file_namespacepb_rows_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3632,7 +3846,7 @@ func (x *Store) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Store.ProtoReflect.Descriptor instead.
 func (*Store) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{32}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Store) GetNode() uint32 {
@@ -3760,7 +3974,7 @@ type Outcomes struct {
 
 func (x *Outcomes) Reset() {
 	*x = Outcomes{}
-	mi := &file_namespacepb_rows_proto_msgTypes[33]
+	mi := &file_namespacepb_rows_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3772,7 +3986,7 @@ func (x *Outcomes) String() string {
 func (*Outcomes) ProtoMessage() {}
 
 func (x *Outcomes) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[33]
+	mi := &file_namespacepb_rows_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3785,7 +3999,7 @@ func (x *Outcomes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcomes.ProtoReflect.Descriptor instead.
 func (*Outcomes) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{33}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Outcomes) GetRequests() []byte {
@@ -3828,7 +4042,7 @@ type Key struct {
 
 func (x *Key) Reset() {
 	*x = Key{}
-	mi := &file_namespacepb_rows_proto_msgTypes[34]
+	mi := &file_namespacepb_rows_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3840,7 +4054,7 @@ func (x *Key) String() string {
 func (*Key) ProtoMessage() {}
 
 func (x *Key) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[34]
+	mi := &file_namespacepb_rows_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3853,7 +4067,7 @@ func (x *Key) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Key.ProtoReflect.Descriptor instead.
 func (*Key) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{34}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Key) GetFingerprint() []byte {
@@ -3944,7 +4158,7 @@ type Attempt struct {
 
 func (x *Attempt) Reset() {
 	*x = Attempt{}
-	mi := &file_namespacepb_rows_proto_msgTypes[35]
+	mi := &file_namespacepb_rows_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3956,7 +4170,7 @@ func (x *Attempt) String() string {
 func (*Attempt) ProtoMessage() {}
 
 func (x *Attempt) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[35]
+	mi := &file_namespacepb_rows_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3969,7 +4183,7 @@ func (x *Attempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attempt.ProtoReflect.Descriptor instead.
 func (*Attempt) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{35}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Attempt) GetReply() []byte {
@@ -4013,7 +4227,7 @@ type Turn struct {
 
 func (x *Turn) Reset() {
 	*x = Turn{}
-	mi := &file_namespacepb_rows_proto_msgTypes[36]
+	mi := &file_namespacepb_rows_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4025,7 +4239,7 @@ func (x *Turn) String() string {
 func (*Turn) ProtoMessage() {}
 
 func (x *Turn) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[36]
+	mi := &file_namespacepb_rows_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4038,7 +4252,7 @@ func (x *Turn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Turn.ProtoReflect.Descriptor instead.
 func (*Turn) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{36}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Turn) GetName() []byte {
@@ -4071,7 +4285,7 @@ type Gap struct {
 
 func (x *Gap) Reset() {
 	*x = Gap{}
-	mi := &file_namespacepb_rows_proto_msgTypes[37]
+	mi := &file_namespacepb_rows_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4083,7 +4297,7 @@ func (x *Gap) String() string {
 func (*Gap) ProtoMessage() {}
 
 func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[37]
+	mi := &file_namespacepb_rows_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4096,7 +4310,7 @@ func (x *Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gap.ProtoReflect.Descriptor instead.
 func (*Gap) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{37}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Gap) GetRecovery() *varvepb.Recovery {
@@ -4138,7 +4352,7 @@ var File_namespacepb_rows_proto protoreflect.FileDescriptor
 
 const file_namespacepb_rows_proto_rawDesc = "" +
 	"\n" +
-	"\x16namespacepb/rows.proto\x12\x0fvarve.namespace\x1a\x13blockpb/block.proto\x1a\x19namespacepb/objects.proto\x1a\x13varvepb/varve.proto\"\xde\x15\n" +
+	"\x16namespacepb/rows.proto\x12\x0fvarve.namespace\x1a\x13blockpb/block.proto\x1a\x19namespacepb/objects.proto\x1a\x13varvepb/varve.proto\"\x95\x16\n" +
 	"\x06Header\x12\x19\n" +
 	"\aretried\x18\xab\x04 \x01(\fR\aretried\x12\x12\n" +
 	"\x04head\x18\x01 \x01(\x04R\x04head\x12\x16\n" +
@@ -4224,14 +4438,16 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\n" +
 	"era_offset\x18\x8f\x02 \x01(\x04R\teraOffset\x12'\n" +
 	"\x0fnoted_deletions\x18. \x01(\x04R\x0enotedDeletions\x12/\n" +
-	"\x13deletions_forgotten\x18/ \x01(\x04R\x12deletionsForgottenB\x12\n" +
-	"\x10_outgrown_stripe\"\x97\x01\n" +
+	"\x13deletions_forgotten\x18/ \x01(\x04R\x12deletionsForgotten\x125\n" +
+	"\bthinning\x18x \x01(\v2\x19.varve.namespace.ThinningR\bthinningB\x12\n" +
+	"\x10_outgrown_stripe\"\xda\x01\n" +
 	"\n" +
 	"OpenCounts\x12\"\n" +
 	"\ftransactions\x18\x01 \x01(\x04R\ftransactions\x12\x1a\n" +
 	"\bbranches\x18\x02 \x01(\x04R\bbranches\x12!\n" +
 	"\fstaged_bytes\x18\x03 \x01(\x04R\vstagedBytes\x12&\n" +
-	"\x0euncapped_bytes\x18\xa0\x01 \x01(\x04R\runcappedBytes\"k\n" +
+	"\x0euncapped_bytes\x18\xa0\x01 \x01(\x04R\runcappedBytes\x12A\n" +
+	"\x0elargest_holder\x18x \x01(\v2\x1a.varve.v1.OpenTransactionsR\rlargestHolder\"k\n" +
 	"\x06Freeze\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\fR\x05nonce\x12\x14\n" +
 	"\x05lease\x18\x02 \x01(\x04R\x05lease\x12\x1a\n" +
@@ -4333,17 +4549,30 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\x04size\x18\x04 \x01(\x04R\x04size\x12\x16\n" +
 	"\x06hashes\x18\x05 \x01(\fR\x06hashes\x12\x18\n" +
 	"\acreated\x18\x06 \x01(\x04R\acreated\x12\x12\n" +
-	"\x04file\x18\a \x01(\fR\x04file\"\xa9\x01\n" +
+	"\x04file\x18\a \x01(\fR\x04file\"\xc1\x01\n" +
 	"\bSnapshot\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x12\x18\n" +
 	"\adeleted\x18\x03 \x01(\bR\adeleted\x12*\n" +
 	"\x11committed_unix_ms\x18\x04 \x01(\x03R\x0fcommittedUnixMs\x12$\n" +
-	"\rchanged_index\x18\xfa\x01 \x01(\x04R\fchangedIndex\"e\n" +
+	"\rchanged_index\x18\xfa\x01 \x01(\x04R\fchangedIndex\x12\x16\n" +
+	"\x06folder\x18x \x01(\tR\x06folder\"e\n" +
 	"\x03Pin\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x04R\x05count\x12\x14\n" +
 	"\x05bases\x18\x02 \x01(\x04R\x05bases\x122\n" +
-	"\aversion\x18\x03 \x01(\v2\x18.varve.namespace.VersionR\aversion\"-\n" +
+	"\aversion\x18\x03 \x01(\v2\x18.varve.namespace.VersionR\aversion\"=\n" +
+	"\tFolderPin\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
+	"\x06folder\x18\x02 \x01(\tR\x06folder\"N\n" +
+	"\aThinned\x12\"\n" +
+	"\x04kept\x18\x01 \x01(\v2\x0e.varve.v1.KeptR\x04kept\x12\x1f\n" +
+	"\vreplaced_ms\x18\x02 \x01(\x04R\n" +
+	"replacedMs\"\x98\x01\n" +
+	"\bThinning\x12\x14\n" +
+	"\x05count\x18\x01 \x01(\x04R\x05count\x12;\n" +
+	"\ffirst_hourly\x18\x02 \x01(\v2\x18.varve.namespace.ThinnedR\vfirstHourly\x129\n" +
+	"\vfirst_daily\x18\x03 \x01(\v2\x18.varve.namespace.ThinnedR\n" +
+	"firstDaily\"-\n" +
 	"\aCleanup\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\fR\x04from\x12\x0e\n" +
 	"\x02to\x18\x03 \x01(\fR\x02to\"%\n" +
@@ -4369,7 +4598,7 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\x0ffor_transaction\x18\n" +
 	" \x01(\x04R\x0eforTransaction\x12\x17\n" +
 	"\x06holder\x18\x86\x03 \x01(\tR\x06holder\x12\x1b\n" +
-	"\buncapped\x18\xa0\x01 \x01(\bR\buncapped\"\xbc\v\n" +
+	"\buncapped\x18\xa0\x01 \x01(\bR\buncapped\"\xff\v\n" +
 	"\vTransaction\x12\x10\n" +
 	"\x03ref\x18\x01 \x01(\tR\x03ref\x125\n" +
 	"\x04kind\x18\x02 \x01(\x0e2!.varve.namespace.Transaction.KindR\x04kind\x12\x12\n" +
@@ -4410,7 +4639,8 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\x0fidempotency_key\x18\xbe\x06 \x01(\tR\x0eidempotencyKey\x120\n" +
 	"\x06repeat\x18\xbf\x06 \x01(\v2\x17.varve.namespace.RepeatR\x06repeat\x12(\n" +
 	"\x0fcounts_absences\x18\xc0\x06 \x01(\bR\x0ecountsAbsences\x126\n" +
-	"\brefusals\x18\xc1\x06 \x01(\v2\x19.varve.namespace.RefusalsR\brefusals\"<\n" +
+	"\brefusals\x18\xc1\x06 \x01(\v2\x19.varve.namespace.RefusalsR\brefusals\x12A\n" +
+	"\x0epinned_folders\x18y \x03(\v2\x1a.varve.namespace.FolderPinR\rpinnedFolders\"<\n" +
 	"\x04Kind\x12\r\n" +
 	"\tKIND_LONG\x10\x00\x12\x11\n" +
 	"\rKIND_IMPLICIT\x10\x01\x12\x12\n" +
@@ -4433,7 +4663,7 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\x06Source\x12\x10\n" +
 	"\x03ref\x18\x01 \x01(\tR\x03ref\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1a\n" +
-	"\bprefixes\x18\x03 \x03(\fR\bprefixes\"\x8e\x02\n" +
+	"\bprefixes\x18\x03 \x03(\fR\bprefixes\"\xb3\x02\n" +
 	"\x03Job\x12(\n" +
 	"\x06change\x18\x01 \x01(\v2\x10.varve.v1.ChangeR\x06change\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x0e\n" +
@@ -4444,7 +4674,8 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\vcopies_head\x18\x86\x04 \x01(\x04H\x00R\n" +
 	"copiesHead\x88\x01\x01\x12\x1d\n" +
 	"\n" +
-	"owed_bytes\x18\x04 \x01(\x04R\towedBytesB\x0e\n" +
+	"owed_bytes\x18\x04 \x01(\x04R\towedBytes\x12#\n" +
+	"\rsource_folder\x18z \x01(\tR\fsourceFolderB\x0e\n" +
 	"\f_copies_head\"\x93\x01\n" +
 	"\x06Waiter\x12-\n" +
 	"\arequest\x18\x01 \x01(\v2\x13.varve.v1.RequestIdR\arequest\x12(\n" +
@@ -4540,109 +4771,120 @@ func file_namespacepb_rows_proto_rawDescGZIP() []byte {
 }
 
 var file_namespacepb_rows_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_namespacepb_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_namespacepb_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_namespacepb_rows_proto_goTypes = []any{
-	(Transaction_Kind)(0),         // 0: varve.namespace.Transaction.Kind
-	(*Header)(nil),                // 1: varve.namespace.Header
-	(*OpenCounts)(nil),            // 2: varve.namespace.OpenCounts
-	(*Freeze)(nil),                // 3: varve.namespace.Freeze
-	(*StagedCommit)(nil),          // 4: varve.namespace.StagedCommit
-	(*File)(nil),                  // 5: varve.namespace.File
-	(*Block)(nil),                 // 6: varve.namespace.Block
-	(*Pack)(nil),                  // 7: varve.namespace.Pack
-	(*Moves)(nil),                 // 8: varve.namespace.Moves
-	(*PreviousCopy)(nil),          // 9: varve.namespace.PreviousCopy
-	(*Layout)(nil),                // 10: varve.namespace.Layout
-	(*Contents)(nil),              // 11: varve.namespace.Contents
-	(*History)(nil),               // 12: varve.namespace.History
-	(*Version)(nil),               // 13: varve.namespace.Version
-	(*Changed)(nil),               // 14: varve.namespace.Changed
-	(*Snapshot)(nil),              // 15: varve.namespace.Snapshot
-	(*Pin)(nil),                   // 16: varve.namespace.Pin
-	(*Cleanup)(nil),               // 17: varve.namespace.Cleanup
-	(*Forgotten)(nil),             // 18: varve.namespace.Forgotten
-	(*Places)(nil),                // 19: varve.namespace.Places
-	(*Claim)(nil),                 // 20: varve.namespace.Claim
-	(*Mark)(nil),                  // 21: varve.namespace.Mark
-	(*Lease)(nil),                 // 22: varve.namespace.Lease
-	(*Transaction)(nil),           // 23: varve.namespace.Transaction
-	(*Repeat)(nil),                // 24: varve.namespace.Repeat
-	(*Refusals)(nil),              // 25: varve.namespace.Refusals
-	(*RefusedWrite)(nil),          // 26: varve.namespace.RefusedWrite
-	(*Sources)(nil),               // 27: varve.namespace.Sources
-	(*Source)(nil),                // 28: varve.namespace.Source
-	(*Job)(nil),                   // 29: varve.namespace.Job
-	(*Waiter)(nil),                // 30: varve.namespace.Waiter
-	(*Intent)(nil),                // 31: varve.namespace.Intent
-	(*TransactionOutcome)(nil),    // 32: varve.namespace.TransactionOutcome
-	(*Store)(nil),                 // 33: varve.namespace.Store
-	(*Outcomes)(nil),              // 34: varve.namespace.Outcomes
-	(*Key)(nil),                   // 35: varve.namespace.Key
-	(*Attempt)(nil),               // 36: varve.namespace.Attempt
-	(*Turn)(nil),                  // 37: varve.namespace.Turn
-	(*Gap)(nil),                   // 38: varve.namespace.Gap
-	(*varvepb.Settings)(nil),      // 39: varve.v1.Settings
-	(*varvepb.Mirror)(nil),        // 40: varve.v1.Mirror
-	(*blockpb.PackId)(nil),        // 41: varve.block.PackId
-	(*blockpb.Block)(nil),         // 42: varve.block.Block
-	(*Object)(nil),                // 43: varve.namespace.Object
-	(*blockpb.Pack)(nil),          // 44: varve.block.Pack
-	(*varvepb.Error)(nil),         // 45: varve.v1.Error
-	(*varvepb.CommitOptions)(nil), // 46: varve.v1.CommitOptions
-	(*Upload)(nil),                // 47: varve.namespace.Upload
-	(*varvepb.Change)(nil),        // 48: varve.v1.Change
-	(*varvepb.RequestId)(nil),     // 49: varve.v1.RequestId
-	(*Completion)(nil),            // 50: varve.namespace.Completion
-	(*varvepb.Recovery)(nil),      // 51: varve.v1.Recovery
+	(Transaction_Kind)(0),            // 0: varve.namespace.Transaction.Kind
+	(*Header)(nil),                   // 1: varve.namespace.Header
+	(*OpenCounts)(nil),               // 2: varve.namespace.OpenCounts
+	(*Freeze)(nil),                   // 3: varve.namespace.Freeze
+	(*StagedCommit)(nil),             // 4: varve.namespace.StagedCommit
+	(*File)(nil),                     // 5: varve.namespace.File
+	(*Block)(nil),                    // 6: varve.namespace.Block
+	(*Pack)(nil),                     // 7: varve.namespace.Pack
+	(*Moves)(nil),                    // 8: varve.namespace.Moves
+	(*PreviousCopy)(nil),             // 9: varve.namespace.PreviousCopy
+	(*Layout)(nil),                   // 10: varve.namespace.Layout
+	(*Contents)(nil),                 // 11: varve.namespace.Contents
+	(*History)(nil),                  // 12: varve.namespace.History
+	(*Version)(nil),                  // 13: varve.namespace.Version
+	(*Changed)(nil),                  // 14: varve.namespace.Changed
+	(*Snapshot)(nil),                 // 15: varve.namespace.Snapshot
+	(*Pin)(nil),                      // 16: varve.namespace.Pin
+	(*FolderPin)(nil),                // 17: varve.namespace.FolderPin
+	(*Thinned)(nil),                  // 18: varve.namespace.Thinned
+	(*Thinning)(nil),                 // 19: varve.namespace.Thinning
+	(*Cleanup)(nil),                  // 20: varve.namespace.Cleanup
+	(*Forgotten)(nil),                // 21: varve.namespace.Forgotten
+	(*Places)(nil),                   // 22: varve.namespace.Places
+	(*Claim)(nil),                    // 23: varve.namespace.Claim
+	(*Mark)(nil),                     // 24: varve.namespace.Mark
+	(*Lease)(nil),                    // 25: varve.namespace.Lease
+	(*Transaction)(nil),              // 26: varve.namespace.Transaction
+	(*Repeat)(nil),                   // 27: varve.namespace.Repeat
+	(*Refusals)(nil),                 // 28: varve.namespace.Refusals
+	(*RefusedWrite)(nil),             // 29: varve.namespace.RefusedWrite
+	(*Sources)(nil),                  // 30: varve.namespace.Sources
+	(*Source)(nil),                   // 31: varve.namespace.Source
+	(*Job)(nil),                      // 32: varve.namespace.Job
+	(*Waiter)(nil),                   // 33: varve.namespace.Waiter
+	(*Intent)(nil),                   // 34: varve.namespace.Intent
+	(*TransactionOutcome)(nil),       // 35: varve.namespace.TransactionOutcome
+	(*Store)(nil),                    // 36: varve.namespace.Store
+	(*Outcomes)(nil),                 // 37: varve.namespace.Outcomes
+	(*Key)(nil),                      // 38: varve.namespace.Key
+	(*Attempt)(nil),                  // 39: varve.namespace.Attempt
+	(*Turn)(nil),                     // 40: varve.namespace.Turn
+	(*Gap)(nil),                      // 41: varve.namespace.Gap
+	(*varvepb.Settings)(nil),         // 42: varve.v1.Settings
+	(*varvepb.Mirror)(nil),           // 43: varve.v1.Mirror
+	(*varvepb.OpenTransactions)(nil), // 44: varve.v1.OpenTransactions
+	(*blockpb.PackId)(nil),           // 45: varve.block.PackId
+	(*blockpb.Block)(nil),            // 46: varve.block.Block
+	(*Object)(nil),                   // 47: varve.namespace.Object
+	(*blockpb.Pack)(nil),             // 48: varve.block.Pack
+	(*varvepb.Kept)(nil),             // 49: varve.v1.Kept
+	(*varvepb.Error)(nil),            // 50: varve.v1.Error
+	(*varvepb.CommitOptions)(nil),    // 51: varve.v1.CommitOptions
+	(*Upload)(nil),                   // 52: varve.namespace.Upload
+	(*varvepb.Change)(nil),           // 53: varve.v1.Change
+	(*varvepb.RequestId)(nil),        // 54: varve.v1.RequestId
+	(*Completion)(nil),               // 55: varve.namespace.Completion
+	(*varvepb.Recovery)(nil),         // 56: varve.v1.Recovery
 }
 var file_namespacepb_rows_proto_depIdxs = []int32{
-	39, // 0: varve.namespace.Header.settings:type_name -> varve.v1.Settings
+	42, // 0: varve.namespace.Header.settings:type_name -> varve.v1.Settings
 	4,  // 1: varve.namespace.Header.staged_commit:type_name -> varve.namespace.StagedCommit
 	3,  // 2: varve.namespace.Header.freezes:type_name -> varve.namespace.Freeze
 	2,  // 3: varve.namespace.Header.open:type_name -> varve.namespace.OpenCounts
-	38, // 4: varve.namespace.Header.gaps:type_name -> varve.namespace.Gap
-	40, // 5: varve.namespace.Header.mirror:type_name -> varve.v1.Mirror
-	41, // 6: varve.namespace.StagedCommit.mend:type_name -> varve.block.PackId
-	42, // 7: varve.namespace.File.blocks:type_name -> varve.block.Block
-	43, // 8: varve.namespace.File.object:type_name -> varve.namespace.Object
-	41, // 9: varve.namespace.Block.pack:type_name -> varve.block.PackId
-	44, // 10: varve.namespace.Pack.pack:type_name -> varve.block.Pack
-	44, // 11: varve.namespace.Pack.previous:type_name -> varve.block.Pack
-	44, // 12: varve.namespace.PreviousCopy.pack:type_name -> varve.block.Pack
-	42, // 13: varve.namespace.Contents.blocks:type_name -> varve.block.Block
-	13, // 14: varve.namespace.History.versions:type_name -> varve.namespace.Version
-	14, // 15: varve.namespace.Version.listed:type_name -> varve.namespace.Changed
-	13, // 16: varve.namespace.Pin.version:type_name -> varve.namespace.Version
-	23, // 17: varve.namespace.Lease.transaction:type_name -> varve.namespace.Transaction
-	0,  // 18: varve.namespace.Transaction.kind:type_name -> varve.namespace.Transaction.Kind
-	29, // 19: varve.namespace.Transaction.jobs:type_name -> varve.namespace.Job
-	45, // 20: varve.namespace.Transaction.failure:type_name -> varve.v1.Error
-	46, // 21: varve.namespace.Transaction.commit:type_name -> varve.v1.CommitOptions
-	47, // 22: varve.namespace.Transaction.upload:type_name -> varve.namespace.Upload
-	43, // 23: varve.namespace.Transaction.completes:type_name -> varve.namespace.Object
-	36, // 24: varve.namespace.Transaction.attempt:type_name -> varve.namespace.Attempt
-	27, // 25: varve.namespace.Transaction.sources:type_name -> varve.namespace.Sources
-	24, // 26: varve.namespace.Transaction.repeat:type_name -> varve.namespace.Repeat
-	25, // 27: varve.namespace.Transaction.refusals:type_name -> varve.namespace.Refusals
-	25, // 28: varve.namespace.Repeat.awaited:type_name -> varve.namespace.Refusals
-	26, // 29: varve.namespace.Refusals.listed:type_name -> varve.namespace.RefusedWrite
-	28, // 30: varve.namespace.Sources.listed:type_name -> varve.namespace.Source
-	48, // 31: varve.namespace.Job.change:type_name -> varve.v1.Change
-	30, // 32: varve.namespace.Job.waiter:type_name -> varve.namespace.Waiter
-	49, // 33: varve.namespace.Waiter.request:type_name -> varve.v1.RequestId
-	48, // 34: varve.namespace.Waiter.change:type_name -> varve.v1.Change
-	5,  // 35: varve.namespace.Intent.file:type_name -> varve.namespace.File
-	45, // 36: varve.namespace.TransactionOutcome.error:type_name -> varve.v1.Error
-	50, // 37: varve.namespace.TransactionOutcome.completed:type_name -> varve.namespace.Completion
-	36, // 38: varve.namespace.Key.attempt:type_name -> varve.namespace.Attempt
-	25, // 39: varve.namespace.Key.refusals:type_name -> varve.namespace.Refusals
-	37, // 40: varve.namespace.Attempt.turn:type_name -> varve.namespace.Turn
-	51, // 41: varve.namespace.Gap.recovery:type_name -> varve.v1.Recovery
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	41, // 4: varve.namespace.Header.gaps:type_name -> varve.namespace.Gap
+	43, // 5: varve.namespace.Header.mirror:type_name -> varve.v1.Mirror
+	19, // 6: varve.namespace.Header.thinning:type_name -> varve.namespace.Thinning
+	44, // 7: varve.namespace.OpenCounts.largest_holder:type_name -> varve.v1.OpenTransactions
+	45, // 8: varve.namespace.StagedCommit.mend:type_name -> varve.block.PackId
+	46, // 9: varve.namespace.File.blocks:type_name -> varve.block.Block
+	47, // 10: varve.namespace.File.object:type_name -> varve.namespace.Object
+	45, // 11: varve.namespace.Block.pack:type_name -> varve.block.PackId
+	48, // 12: varve.namespace.Pack.pack:type_name -> varve.block.Pack
+	48, // 13: varve.namespace.Pack.previous:type_name -> varve.block.Pack
+	48, // 14: varve.namespace.PreviousCopy.pack:type_name -> varve.block.Pack
+	46, // 15: varve.namespace.Contents.blocks:type_name -> varve.block.Block
+	13, // 16: varve.namespace.History.versions:type_name -> varve.namespace.Version
+	14, // 17: varve.namespace.Version.listed:type_name -> varve.namespace.Changed
+	13, // 18: varve.namespace.Pin.version:type_name -> varve.namespace.Version
+	49, // 19: varve.namespace.Thinned.kept:type_name -> varve.v1.Kept
+	18, // 20: varve.namespace.Thinning.first_hourly:type_name -> varve.namespace.Thinned
+	18, // 21: varve.namespace.Thinning.first_daily:type_name -> varve.namespace.Thinned
+	26, // 22: varve.namespace.Lease.transaction:type_name -> varve.namespace.Transaction
+	0,  // 23: varve.namespace.Transaction.kind:type_name -> varve.namespace.Transaction.Kind
+	32, // 24: varve.namespace.Transaction.jobs:type_name -> varve.namespace.Job
+	50, // 25: varve.namespace.Transaction.failure:type_name -> varve.v1.Error
+	51, // 26: varve.namespace.Transaction.commit:type_name -> varve.v1.CommitOptions
+	52, // 27: varve.namespace.Transaction.upload:type_name -> varve.namespace.Upload
+	47, // 28: varve.namespace.Transaction.completes:type_name -> varve.namespace.Object
+	39, // 29: varve.namespace.Transaction.attempt:type_name -> varve.namespace.Attempt
+	30, // 30: varve.namespace.Transaction.sources:type_name -> varve.namespace.Sources
+	27, // 31: varve.namespace.Transaction.repeat:type_name -> varve.namespace.Repeat
+	28, // 32: varve.namespace.Transaction.refusals:type_name -> varve.namespace.Refusals
+	17, // 33: varve.namespace.Transaction.pinned_folders:type_name -> varve.namespace.FolderPin
+	28, // 34: varve.namespace.Repeat.awaited:type_name -> varve.namespace.Refusals
+	29, // 35: varve.namespace.Refusals.listed:type_name -> varve.namespace.RefusedWrite
+	31, // 36: varve.namespace.Sources.listed:type_name -> varve.namespace.Source
+	53, // 37: varve.namespace.Job.change:type_name -> varve.v1.Change
+	33, // 38: varve.namespace.Job.waiter:type_name -> varve.namespace.Waiter
+	54, // 39: varve.namespace.Waiter.request:type_name -> varve.v1.RequestId
+	53, // 40: varve.namespace.Waiter.change:type_name -> varve.v1.Change
+	5,  // 41: varve.namespace.Intent.file:type_name -> varve.namespace.File
+	50, // 42: varve.namespace.TransactionOutcome.error:type_name -> varve.v1.Error
+	55, // 43: varve.namespace.TransactionOutcome.completed:type_name -> varve.namespace.Completion
+	39, // 44: varve.namespace.Key.attempt:type_name -> varve.namespace.Attempt
+	28, // 45: varve.namespace.Key.refusals:type_name -> varve.namespace.Refusals
+	40, // 46: varve.namespace.Attempt.turn:type_name -> varve.namespace.Turn
+	56, // 47: varve.namespace.Gap.recovery:type_name -> varve.v1.Recovery
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_namespacepb_rows_proto_init() }
@@ -4652,16 +4894,16 @@ func file_namespacepb_rows_proto_init() {
 	}
 	file_namespacepb_objects_proto_init()
 	file_namespacepb_rows_proto_msgTypes[0].OneofWrappers = []any{}
-	file_namespacepb_rows_proto_msgTypes[28].OneofWrappers = []any{}
-	file_namespacepb_rows_proto_msgTypes[30].OneofWrappers = []any{}
-	file_namespacepb_rows_proto_msgTypes[34].OneofWrappers = []any{}
+	file_namespacepb_rows_proto_msgTypes[31].OneofWrappers = []any{}
+	file_namespacepb_rows_proto_msgTypes[33].OneofWrappers = []any{}
+	file_namespacepb_rows_proto_msgTypes[37].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_namespacepb_rows_proto_rawDesc), len(file_namespacepb_rows_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   38,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

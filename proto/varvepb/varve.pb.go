@@ -142,7 +142,7 @@ func (x EndedBranch_Role) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use EndedBranch_Role.Descriptor instead.
 func (EndedBranch_Role) EnumDescriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{103, 0}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{105, 0}
 }
 
 type Deletion_Scope int32
@@ -194,7 +194,7 @@ func (x Deletion_Scope) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Deletion_Scope.Descriptor instead.
 func (Deletion_Scope) EnumDescriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{105, 0}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{107, 0}
 }
 
 type Failure struct {
@@ -1527,8 +1527,10 @@ type StatusResponse struct {
 	WritesPerSecond float64 `protobuf:"fixed64,34,opt,name=writes_per_second,json=writesPerSecond,proto3" json:"writes_per_second,omitempty"`
 	WriteP50Ms      uint32  `protobuf:"varint,35,opt,name=write_p50_ms,json=writeP50Ms,proto3" json:"write_p50_ms,omitempty"`
 	WriteP99Ms      uint32  `protobuf:"varint,36,opt,name=write_p99_ms,json=writeP99Ms,proto3" json:"write_p99_ms,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The namespaces that have the most open transactions, among those that have a thousand, or whose transactions stage half the cap.
+	OpenTransactions []*OpenTransactions `protobuf:"bytes,120,rep,name=open_transactions,json=openTransactions,proto3" json:"open_transactions,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *StatusResponse) Reset() {
@@ -1755,6 +1757,13 @@ func (x *StatusResponse) GetWriteP99Ms() uint32 {
 		return x.WriteP99Ms
 	}
 	return 0
+}
+
+func (x *StatusResponse) GetOpenTransactions() []*OpenTransactions {
+	if x != nil {
+		return x.OpenTransactions
+	}
+	return nil
 }
 
 // Zone counts the nodes in one.
@@ -2077,6 +2086,85 @@ func (x *HotNamespace) GetRequestsPerSecond() float64 {
 	return 0
 }
 
+// OpenTransactions are those of the access key that holds the most of a namespace's places or of its staging room.
+type OpenTransactions struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Namespace string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	// Empty in a cluster without access keys.
+	AccessKey   string `protobuf:"bytes,2,opt,name=access_key,json=accessKey,proto3" json:"access_key,omitempty"`
+	Count       uint64 `protobuf:"varint,3,opt,name=count,proto3" json:"count,omitempty"`
+	StagedBytes uint64 `protobuf:"varint,4,opt,name=staged_bytes,json=stagedBytes,proto3" json:"staged_bytes,omitempty"`
+	// The namespace has less than a quarter of its places left, or of its cap on staged bytes.
+	NearLimit     bool `protobuf:"varint,5,opt,name=near_limit,json=nearLimit,proto3" json:"near_limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OpenTransactions) Reset() {
+	*x = OpenTransactions{}
+	mi := &file_varvepb_varve_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OpenTransactions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OpenTransactions) ProtoMessage() {}
+
+func (x *OpenTransactions) ProtoReflect() protoreflect.Message {
+	mi := &file_varvepb_varve_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OpenTransactions.ProtoReflect.Descriptor instead.
+func (*OpenTransactions) Descriptor() ([]byte, []int) {
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *OpenTransactions) GetNamespace() string {
+	if x != nil {
+		return x.Namespace
+	}
+	return ""
+}
+
+func (x *OpenTransactions) GetAccessKey() string {
+	if x != nil {
+		return x.AccessKey
+	}
+	return ""
+}
+
+func (x *OpenTransactions) GetCount() uint64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *OpenTransactions) GetStagedBytes() uint64 {
+	if x != nil {
+		return x.StagedBytes
+	}
+	return 0
+}
+
+func (x *OpenTransactions) GetNearLimit() bool {
+	if x != nil {
+		return x.NearLimit
+	}
+	return false
+}
+
 // Home is where some namespaces have their replicas and their gateways, by node name.
 type Home struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2093,7 +2181,7 @@ type Home struct {
 
 func (x *Home) Reset() {
 	*x = Home{}
-	mi := &file_varvepb_varve_proto_msgTypes[26]
+	mi := &file_varvepb_varve_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2105,7 +2193,7 @@ func (x *Home) String() string {
 func (*Home) ProtoMessage() {}
 
 func (x *Home) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[26]
+	mi := &file_varvepb_varve_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2118,7 +2206,7 @@ func (x *Home) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Home.ProtoReflect.Descriptor instead.
 func (*Home) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{26}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Home) GetNodes() []string {
@@ -2172,7 +2260,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_varvepb_varve_proto_msgTypes[27]
+	mi := &file_varvepb_varve_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2184,7 +2272,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[27]
+	mi := &file_varvepb_varve_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2197,7 +2285,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{27}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Problem) GetCode() string {
@@ -2256,7 +2344,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_varvepb_varve_proto_msgTypes[28]
+	mi := &file_varvepb_varve_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2268,7 +2356,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[28]
+	mi := &file_varvepb_varve_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2281,7 +2369,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{28}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Node) GetName() string {
@@ -2390,7 +2478,7 @@ type ListNodesRequest struct {
 
 func (x *ListNodesRequest) Reset() {
 	*x = ListNodesRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[29]
+	mi := &file_varvepb_varve_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2402,7 +2490,7 @@ func (x *ListNodesRequest) String() string {
 func (*ListNodesRequest) ProtoMessage() {}
 
 func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[29]
+	mi := &file_varvepb_varve_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2415,7 +2503,7 @@ func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesRequest.ProtoReflect.Descriptor instead.
 func (*ListNodesRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{29}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{30}
 }
 
 type ListNodesResponse struct {
@@ -2427,7 +2515,7 @@ type ListNodesResponse struct {
 
 func (x *ListNodesResponse) Reset() {
 	*x = ListNodesResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[30]
+	mi := &file_varvepb_varve_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2439,7 +2527,7 @@ func (x *ListNodesResponse) String() string {
 func (*ListNodesResponse) ProtoMessage() {}
 
 func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[30]
+	mi := &file_varvepb_varve_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2452,7 +2540,7 @@ func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesResponse.ProtoReflect.Descriptor instead.
 func (*ListNodesResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{30}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ListNodesResponse) GetNodes() []*Node {
@@ -2475,7 +2563,7 @@ type DrainNodeRequest struct {
 
 func (x *DrainNodeRequest) Reset() {
 	*x = DrainNodeRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[31]
+	mi := &file_varvepb_varve_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2487,7 +2575,7 @@ func (x *DrainNodeRequest) String() string {
 func (*DrainNodeRequest) ProtoMessage() {}
 
 func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[31]
+	mi := &file_varvepb_varve_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2500,7 +2588,7 @@ func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeRequest.ProtoReflect.Descriptor instead.
 func (*DrainNodeRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{31}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *DrainNodeRequest) GetName() string {
@@ -2533,7 +2621,7 @@ type GetDrainRequest struct {
 
 func (x *GetDrainRequest) Reset() {
 	*x = GetDrainRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[32]
+	mi := &file_varvepb_varve_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2545,7 +2633,7 @@ func (x *GetDrainRequest) String() string {
 func (*GetDrainRequest) ProtoMessage() {}
 
 func (x *GetDrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[32]
+	mi := &file_varvepb_varve_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2558,7 +2646,7 @@ func (x *GetDrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDrainRequest.ProtoReflect.Descriptor instead.
 func (*GetDrainRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{32}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GetDrainRequest) GetName() string {
@@ -2586,7 +2674,7 @@ type Drain struct {
 
 func (x *Drain) Reset() {
 	*x = Drain{}
-	mi := &file_varvepb_varve_proto_msgTypes[33]
+	mi := &file_varvepb_varve_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2598,7 +2686,7 @@ func (x *Drain) String() string {
 func (*Drain) ProtoMessage() {}
 
 func (x *Drain) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[33]
+	mi := &file_varvepb_varve_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2611,7 +2699,7 @@ func (x *Drain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drain.ProtoReflect.Descriptor instead.
 func (*Drain) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{33}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Drain) GetDraining() bool {
@@ -2671,7 +2759,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[34]
+	mi := &file_varvepb_varve_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2683,7 +2771,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[34]
+	mi := &file_varvepb_varve_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2696,7 +2784,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{34}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *RemoveNodeRequest) GetName() string {
@@ -2738,7 +2826,7 @@ type NodeToRemove struct {
 
 func (x *NodeToRemove) Reset() {
 	*x = NodeToRemove{}
-	mi := &file_varvepb_varve_proto_msgTypes[35]
+	mi := &file_varvepb_varve_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2750,7 +2838,7 @@ func (x *NodeToRemove) String() string {
 func (*NodeToRemove) ProtoMessage() {}
 
 func (x *NodeToRemove) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[35]
+	mi := &file_varvepb_varve_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2763,7 +2851,7 @@ func (x *NodeToRemove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeToRemove.ProtoReflect.Descriptor instead.
 func (*NodeToRemove) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{35}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *NodeToRemove) GetName() string {
@@ -2790,7 +2878,7 @@ type RemoveNodeResponse struct {
 
 func (x *RemoveNodeResponse) Reset() {
 	*x = RemoveNodeResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[36]
+	mi := &file_varvepb_varve_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2802,7 +2890,7 @@ func (x *RemoveNodeResponse) String() string {
 func (*RemoveNodeResponse) ProtoMessage() {}
 
 func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[36]
+	mi := &file_varvepb_varve_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2815,7 +2903,7 @@ func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeResponse.ProtoReflect.Descriptor instead.
 func (*RemoveNodeResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{36}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *RemoveNodeResponse) GetNotes() []string {
@@ -2848,7 +2936,7 @@ type Recovery struct {
 
 func (x *Recovery) Reset() {
 	*x = Recovery{}
-	mi := &file_varvepb_varve_proto_msgTypes[37]
+	mi := &file_varvepb_varve_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2860,7 +2948,7 @@ func (x *Recovery) String() string {
 func (*Recovery) ProtoMessage() {}
 
 func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[37]
+	mi := &file_varvepb_varve_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2873,7 +2961,7 @@ func (x *Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
 func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{37}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Recovery) GetLastVersion() uint64 {
@@ -2943,7 +3031,7 @@ type RecoverNamespaceRequest struct {
 
 func (x *RecoverNamespaceRequest) Reset() {
 	*x = RecoverNamespaceRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[38]
+	mi := &file_varvepb_varve_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2955,7 +3043,7 @@ func (x *RecoverNamespaceRequest) String() string {
 func (*RecoverNamespaceRequest) ProtoMessage() {}
 
 func (x *RecoverNamespaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[38]
+	mi := &file_varvepb_varve_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2968,7 +3056,7 @@ func (x *RecoverNamespaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverNamespaceRequest.ProtoReflect.Descriptor instead.
 func (*RecoverNamespaceRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{38}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *RecoverNamespaceRequest) GetName() string {
@@ -3000,7 +3088,7 @@ type RecoverNamespaceResponse struct {
 
 func (x *RecoverNamespaceResponse) Reset() {
 	*x = RecoverNamespaceResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[39]
+	mi := &file_varvepb_varve_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3012,7 +3100,7 @@ func (x *RecoverNamespaceResponse) String() string {
 func (*RecoverNamespaceResponse) ProtoMessage() {}
 
 func (x *RecoverNamespaceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[39]
+	mi := &file_varvepb_varve_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3025,7 +3113,7 @@ func (x *RecoverNamespaceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverNamespaceResponse.ProtoReflect.Descriptor instead.
 func (*RecoverNamespaceResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{39}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *RecoverNamespaceResponse) GetRecovery() *Recovery {
@@ -3066,7 +3154,7 @@ type RecoverRootRequest struct {
 
 func (x *RecoverRootRequest) Reset() {
 	*x = RecoverRootRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[40]
+	mi := &file_varvepb_varve_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3078,7 +3166,7 @@ func (x *RecoverRootRequest) String() string {
 func (*RecoverRootRequest) ProtoMessage() {}
 
 func (x *RecoverRootRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[40]
+	mi := &file_varvepb_varve_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3091,7 +3179,7 @@ func (x *RecoverRootRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRootRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRootRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{40}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *RecoverRootRequest) GetForce() bool {
@@ -3116,7 +3204,7 @@ type RecoverRootResponse struct {
 
 func (x *RecoverRootResponse) Reset() {
 	*x = RecoverRootResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[41]
+	mi := &file_varvepb_varve_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3128,7 +3216,7 @@ func (x *RecoverRootResponse) String() string {
 func (*RecoverRootResponse) ProtoMessage() {}
 
 func (x *RecoverRootResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[41]
+	mi := &file_varvepb_varve_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3141,7 +3229,7 @@ func (x *RecoverRootResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRootResponse.ProtoReflect.Descriptor instead.
 func (*RecoverRootResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{41}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *RecoverRootResponse) GetSurvivor() string {
@@ -3188,7 +3276,7 @@ type OkToStopRequest struct {
 
 func (x *OkToStopRequest) Reset() {
 	*x = OkToStopRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[42]
+	mi := &file_varvepb_varve_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3200,7 +3288,7 @@ func (x *OkToStopRequest) String() string {
 func (*OkToStopRequest) ProtoMessage() {}
 
 func (x *OkToStopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[42]
+	mi := &file_varvepb_varve_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3213,7 +3301,7 @@ func (x *OkToStopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OkToStopRequest.ProtoReflect.Descriptor instead.
 func (*OkToStopRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{42}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *OkToStopRequest) GetNames() []string {
@@ -3234,7 +3322,7 @@ type OkToStopResponse struct {
 
 func (x *OkToStopResponse) Reset() {
 	*x = OkToStopResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[43]
+	mi := &file_varvepb_varve_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3246,7 +3334,7 @@ func (x *OkToStopResponse) String() string {
 func (*OkToStopResponse) ProtoMessage() {}
 
 func (x *OkToStopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[43]
+	mi := &file_varvepb_varve_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3259,7 +3347,7 @@ func (x *OkToStopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OkToStopResponse.ProtoReflect.Descriptor instead.
 func (*OkToStopResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{43}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *OkToStopResponse) GetOk() bool {
@@ -3287,7 +3375,7 @@ type Scheme struct {
 
 func (x *Scheme) Reset() {
 	*x = Scheme{}
-	mi := &file_varvepb_varve_proto_msgTypes[44]
+	mi := &file_varvepb_varve_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3299,7 +3387,7 @@ func (x *Scheme) String() string {
 func (*Scheme) ProtoMessage() {}
 
 func (x *Scheme) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[44]
+	mi := &file_varvepb_varve_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3312,7 +3400,7 @@ func (x *Scheme) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scheme.ProtoReflect.Descriptor instead.
 func (*Scheme) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{44}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Scheme) GetData() uint32 {
@@ -3349,14 +3437,18 @@ type Settings struct {
 	// The most that stored_bytes and staged_bytes may come to. Past it, a write that brings bytes is full. 0 means none.
 	QuotaBytes *uint64 `protobuf:"varint,120,opt,name=quota_bytes,json=quotaBytes,proto3,oneof" json:"quota_bytes,omitempty"`
 	// Whether max_staged_bytes also stops a job that is still being written. Unset, it does only if that is below its default.
-	HardCap       *bool `protobuf:"varint,160,opt,name=hard_cap,json=hardCap,proto3,oneof" json:"hard_cap,omitempty"`
+	HardCap *bool `protobuf:"varint,160,opt,name=hard_cap,json=hardCap,proto3,oneof" json:"hard_cap,omitempty"`
+	// Of the versions that keep_versions and keep_for_ms let go, the last of each hour (UTC) stays until it was replaced keep_hourly_ms ago,
+	// and the last of each day for keep_daily_ms. They are invalid without one of those limits, and below level 3.
+	KeepHourlyMs  *uint64 `protobuf:"varint,121,opt,name=keep_hourly_ms,json=keepHourlyMs,proto3,oneof" json:"keep_hourly_ms,omitempty"`
+	KeepDailyMs   *uint64 `protobuf:"varint,122,opt,name=keep_daily_ms,json=keepDailyMs,proto3,oneof" json:"keep_daily_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_varvepb_varve_proto_msgTypes[45]
+	mi := &file_varvepb_varve_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3368,7 +3460,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[45]
+	mi := &file_varvepb_varve_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3381,7 +3473,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{45}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Settings) GetProtection() string {
@@ -3454,6 +3546,20 @@ func (x *Settings) GetHardCap() bool {
 	return false
 }
 
+func (x *Settings) GetKeepHourlyMs() uint64 {
+	if x != nil && x.KeepHourlyMs != nil {
+		return *x.KeepHourlyMs
+	}
+	return 0
+}
+
+func (x *Settings) GetKeepDailyMs() uint64 {
+	if x != nil && x.KeepDailyMs != nil {
+		return *x.KeepDailyMs
+	}
+	return 0
+}
+
 type Namespace struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -3495,14 +3601,16 @@ type Namespace struct {
 	// Set while it is a mirror, and so takes no writes but imports. ListNamespaces sets it, without describing, for any that began as one.
 	Mirror *Mirror `protobuf:"bytes,271,opt,name=mirror,proto3" json:"mirror,omitempty"`
 	// The caller may read only a part of it, and so is told nothing that counts the rest. FindBlocks finds nothing for such a caller.
-	Limited       bool `protobuf:"varint,175,opt,name=limited,proto3" json:"limited,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Limited bool `protobuf:"varint,175,opt,name=limited,proto3" json:"limited,omitempty"`
+	// How many versions before the oldest are kept as the last of their hour or day.
+	ThinnedVersions uint64 `protobuf:"varint,120,opt,name=thinned_versions,json=thinnedVersions,proto3" json:"thinned_versions,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Namespace) Reset() {
 	*x = Namespace{}
-	mi := &file_varvepb_varve_proto_msgTypes[46]
+	mi := &file_varvepb_varve_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3514,7 +3622,7 @@ func (x *Namespace) String() string {
 func (*Namespace) ProtoMessage() {}
 
 func (x *Namespace) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[46]
+	mi := &file_varvepb_varve_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3527,7 +3635,7 @@ func (x *Namespace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Namespace.ProtoReflect.Descriptor instead.
 func (*Namespace) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{46}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Namespace) GetName() string {
@@ -3705,6 +3813,13 @@ func (x *Namespace) GetLimited() bool {
 	return false
 }
 
+func (x *Namespace) GetThinnedVersions() uint64 {
+	if x != nil {
+		return x.ThinnedVersions
+	}
+	return 0
+}
+
 type CreateNamespaceRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Name     string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -3724,7 +3839,7 @@ type CreateNamespaceRequest struct {
 
 func (x *CreateNamespaceRequest) Reset() {
 	*x = CreateNamespaceRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[47]
+	mi := &file_varvepb_varve_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3736,7 +3851,7 @@ func (x *CreateNamespaceRequest) String() string {
 func (*CreateNamespaceRequest) ProtoMessage() {}
 
 func (x *CreateNamespaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[47]
+	mi := &file_varvepb_varve_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3749,7 +3864,7 @@ func (x *CreateNamespaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateNamespaceRequest.ProtoReflect.Descriptor instead.
 func (*CreateNamespaceRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{47}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *CreateNamespaceRequest) GetName() string {
@@ -3810,7 +3925,7 @@ type GetNamespaceRequest struct {
 
 func (x *GetNamespaceRequest) Reset() {
 	*x = GetNamespaceRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[48]
+	mi := &file_varvepb_varve_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3822,7 +3937,7 @@ func (x *GetNamespaceRequest) String() string {
 func (*GetNamespaceRequest) ProtoMessage() {}
 
 func (x *GetNamespaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[48]
+	mi := &file_varvepb_varve_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3835,7 +3950,7 @@ func (x *GetNamespaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNamespaceRequest.ProtoReflect.Descriptor instead.
 func (*GetNamespaceRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{48}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *GetNamespaceRequest) GetName() string {
@@ -3855,7 +3970,7 @@ type ListNamespacesRequest struct {
 
 func (x *ListNamespacesRequest) Reset() {
 	*x = ListNamespacesRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[49]
+	mi := &file_varvepb_varve_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3867,7 +3982,7 @@ func (x *ListNamespacesRequest) String() string {
 func (*ListNamespacesRequest) ProtoMessage() {}
 
 func (x *ListNamespacesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[49]
+	mi := &file_varvepb_varve_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3880,7 +3995,7 @@ func (x *ListNamespacesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNamespacesRequest.ProtoReflect.Descriptor instead.
 func (*ListNamespacesRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{49}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ListNamespacesRequest) GetDescribe() bool {
@@ -3900,7 +4015,7 @@ type ListNamespacesResponse struct {
 
 func (x *ListNamespacesResponse) Reset() {
 	*x = ListNamespacesResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[50]
+	mi := &file_varvepb_varve_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3912,7 +4027,7 @@ func (x *ListNamespacesResponse) String() string {
 func (*ListNamespacesResponse) ProtoMessage() {}
 
 func (x *ListNamespacesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[50]
+	mi := &file_varvepb_varve_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3925,7 +4040,7 @@ func (x *ListNamespacesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNamespacesResponse.ProtoReflect.Descriptor instead.
 func (*ListNamespacesResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{50}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ListNamespacesResponse) GetNamespaces() []*Namespace {
@@ -3940,7 +4055,7 @@ type UpdateNamespaceRequest struct {
 	Name      string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Settings  *Settings              `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`
 	RequestId *RequestId             `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	// If set, it is a conflict unless keep_versions and keep_for_ms are as here. The other settings do not count.
+	// If set, it is a conflict unless keep_versions, keep_for_ms, keep_hourly_ms and keep_daily_ms are as here. The other settings do not count.
 	IfRetention   *Settings `protobuf:"bytes,431,opt,name=if_retention,json=ifRetention,proto3" json:"if_retention,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3948,7 +4063,7 @@ type UpdateNamespaceRequest struct {
 
 func (x *UpdateNamespaceRequest) Reset() {
 	*x = UpdateNamespaceRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[51]
+	mi := &file_varvepb_varve_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3960,7 +4075,7 @@ func (x *UpdateNamespaceRequest) String() string {
 func (*UpdateNamespaceRequest) ProtoMessage() {}
 
 func (x *UpdateNamespaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[51]
+	mi := &file_varvepb_varve_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3973,7 +4088,7 @@ func (x *UpdateNamespaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateNamespaceRequest.ProtoReflect.Descriptor instead.
 func (*UpdateNamespaceRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{51}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *UpdateNamespaceRequest) GetName() string {
@@ -4021,7 +4136,7 @@ type DeleteNamespaceRequest struct {
 
 func (x *DeleteNamespaceRequest) Reset() {
 	*x = DeleteNamespaceRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[52]
+	mi := &file_varvepb_varve_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4033,7 +4148,7 @@ func (x *DeleteNamespaceRequest) String() string {
 func (*DeleteNamespaceRequest) ProtoMessage() {}
 
 func (x *DeleteNamespaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[52]
+	mi := &file_varvepb_varve_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4046,7 +4161,7 @@ func (x *DeleteNamespaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteNamespaceRequest.ProtoReflect.Descriptor instead.
 func (*DeleteNamespaceRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{52}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *DeleteNamespaceRequest) GetName() string {
@@ -4092,7 +4207,7 @@ type DeleteNamespaceResponse struct {
 
 func (x *DeleteNamespaceResponse) Reset() {
 	*x = DeleteNamespaceResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[53]
+	mi := &file_varvepb_varve_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4104,7 +4219,7 @@ func (x *DeleteNamespaceResponse) String() string {
 func (*DeleteNamespaceResponse) ProtoMessage() {}
 
 func (x *DeleteNamespaceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[53]
+	mi := &file_varvepb_varve_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4117,7 +4232,7 @@ func (x *DeleteNamespaceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteNamespaceResponse.ProtoReflect.Descriptor instead.
 func (*DeleteNamespaceResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{53}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{54}
 }
 
 // Change is one part of a commit. The order of changes does not matter: sources are read as they were
@@ -4149,7 +4264,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_varvepb_varve_proto_msgTypes[54]
+	mi := &file_varvepb_varve_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4161,7 +4276,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[54]
+	mi := &file_varvepb_varve_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4174,7 +4289,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{54}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Change) GetPath() string {
@@ -4294,7 +4409,7 @@ type Seen struct {
 
 func (x *Seen) Reset() {
 	*x = Seen{}
-	mi := &file_varvepb_varve_proto_msgTypes[55]
+	mi := &file_varvepb_varve_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4306,7 +4421,7 @@ func (x *Seen) String() string {
 func (*Seen) ProtoMessage() {}
 
 func (x *Seen) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[55]
+	mi := &file_varvepb_varve_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4319,7 +4434,7 @@ func (x *Seen) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seen.ProtoReflect.Descriptor instead.
 func (*Seen) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{55}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Seen) GetVersion() uint64 {
@@ -4352,7 +4467,7 @@ type Put struct {
 
 func (x *Put) Reset() {
 	*x = Put{}
-	mi := &file_varvepb_varve_proto_msgTypes[56]
+	mi := &file_varvepb_varve_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4364,7 +4479,7 @@ func (x *Put) String() string {
 func (*Put) ProtoMessage() {}
 
 func (x *Put) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[56]
+	mi := &file_varvepb_varve_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4377,7 +4492,7 @@ func (x *Put) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Put.ProtoReflect.Descriptor instead.
 func (*Put) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{56}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Put) GetContentType() string {
@@ -4425,7 +4540,7 @@ type Delete struct {
 
 func (x *Delete) Reset() {
 	*x = Delete{}
-	mi := &file_varvepb_varve_proto_msgTypes[57]
+	mi := &file_varvepb_varve_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4437,7 +4552,7 @@ func (x *Delete) String() string {
 func (*Delete) ProtoMessage() {}
 
 func (x *Delete) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[57]
+	mi := &file_varvepb_varve_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4450,7 +4565,7 @@ func (x *Delete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delete.ProtoReflect.Descriptor instead.
 func (*Delete) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{57}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Delete) GetMissingOk() bool {
@@ -4473,7 +4588,7 @@ type Copy struct {
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_varvepb_varve_proto_msgTypes[58]
+	mi := &file_varvepb_varve_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4485,7 +4600,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[58]
+	mi := &file_varvepb_varve_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4498,7 +4613,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{58}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Copy) GetFrom() string {
@@ -4540,7 +4655,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_varvepb_varve_proto_msgTypes[59]
+	mi := &file_varvepb_varve_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4552,7 +4667,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[59]
+	mi := &file_varvepb_varve_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4565,7 +4680,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{59}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Restore) GetFromRef() string {
@@ -4597,7 +4712,7 @@ type CommitOptions struct {
 
 func (x *CommitOptions) Reset() {
 	*x = CommitOptions{}
-	mi := &file_varvepb_varve_proto_msgTypes[60]
+	mi := &file_varvepb_varve_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4609,7 +4724,7 @@ func (x *CommitOptions) String() string {
 func (*CommitOptions) ProtoMessage() {}
 
 func (x *CommitOptions) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[60]
+	mi := &file_varvepb_varve_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4622,7 +4737,7 @@ func (x *CommitOptions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitOptions.ProtoReflect.Descriptor instead.
 func (*CommitOptions) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{60}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *CommitOptions) GetRequestId() *RequestId {
@@ -4697,7 +4812,7 @@ type CommitRequest struct {
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[61]
+	mi := &file_varvepb_varve_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4709,7 +4824,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[61]
+	mi := &file_varvepb_varve_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4722,7 +4837,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{61}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *CommitRequest) GetNamespace() string {
@@ -4784,7 +4899,7 @@ type PublishPart struct {
 
 func (x *PublishPart) Reset() {
 	*x = PublishPart{}
-	mi := &file_varvepb_varve_proto_msgTypes[62]
+	mi := &file_varvepb_varve_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4796,7 +4911,7 @@ func (x *PublishPart) String() string {
 func (*PublishPart) ProtoMessage() {}
 
 func (x *PublishPart) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[62]
+	mi := &file_varvepb_varve_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4809,7 +4924,7 @@ func (x *PublishPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishPart.ProtoReflect.Descriptor instead.
 func (*PublishPart) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{62}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *PublishPart) GetPart() isPublishPart_Part {
@@ -4911,7 +5026,7 @@ type SettleRequest struct {
 
 func (x *SettleRequest) Reset() {
 	*x = SettleRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[63]
+	mi := &file_varvepb_varve_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4923,7 +5038,7 @@ func (x *SettleRequest) String() string {
 func (*SettleRequest) ProtoMessage() {}
 
 func (x *SettleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[63]
+	mi := &file_varvepb_varve_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4936,7 +5051,7 @@ func (x *SettleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleRequest.ProtoReflect.Descriptor instead.
 func (*SettleRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{63}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *SettleRequest) GetNamespace() string {
@@ -4964,7 +5079,7 @@ type StatRequest struct {
 
 func (x *StatRequest) Reset() {
 	*x = StatRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[64]
+	mi := &file_varvepb_varve_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4976,7 +5091,7 @@ func (x *StatRequest) String() string {
 func (*StatRequest) ProtoMessage() {}
 
 func (x *StatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[64]
+	mi := &file_varvepb_varve_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4989,7 +5104,7 @@ func (x *StatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatRequest.ProtoReflect.Descriptor instead.
 func (*StatRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{64}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *StatRequest) GetNamespace() string {
@@ -5025,7 +5140,7 @@ type StatResponse struct {
 
 func (x *StatResponse) Reset() {
 	*x = StatResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[65]
+	mi := &file_varvepb_varve_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5037,7 +5152,7 @@ func (x *StatResponse) String() string {
 func (*StatResponse) ProtoMessage() {}
 
 func (x *StatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[65]
+	mi := &file_varvepb_varve_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5050,7 +5165,7 @@ func (x *StatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatResponse.ProtoReflect.Descriptor instead.
 func (*StatResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{65}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *StatResponse) GetFile() *File {
@@ -5101,7 +5216,7 @@ type File struct {
 
 func (x *File) Reset() {
 	*x = File{}
-	mi := &file_varvepb_varve_proto_msgTypes[66]
+	mi := &file_varvepb_varve_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5113,7 +5228,7 @@ func (x *File) String() string {
 func (*File) ProtoMessage() {}
 
 func (x *File) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[66]
+	mi := &file_varvepb_varve_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5126,7 +5241,7 @@ func (x *File) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use File.ProtoReflect.Descriptor instead.
 func (*File) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{66}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *File) GetPath() string {
@@ -5214,7 +5329,7 @@ type Block struct {
 
 func (x *Block) Reset() {
 	*x = Block{}
-	mi := &file_varvepb_varve_proto_msgTypes[67]
+	mi := &file_varvepb_varve_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5226,7 +5341,7 @@ func (x *Block) String() string {
 func (*Block) ProtoMessage() {}
 
 func (x *Block) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[67]
+	mi := &file_varvepb_varve_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5239,7 +5354,7 @@ func (x *Block) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Block.ProtoReflect.Descriptor instead.
 func (*Block) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{67}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *Block) GetSha256() string {
@@ -5293,7 +5408,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[68]
+	mi := &file_varvepb_varve_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5305,7 +5420,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[68]
+	mi := &file_varvepb_varve_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5318,7 +5433,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{68}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *ListRequest) GetNamespace() string {
@@ -5402,7 +5517,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[69]
+	mi := &file_varvepb_varve_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5414,7 +5529,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[69]
+	mi := &file_varvepb_varve_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5427,7 +5542,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{69}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *ListResponse) GetFiles() []*File {
@@ -5479,7 +5594,7 @@ type ReadFilesRequest struct {
 
 func (x *ReadFilesRequest) Reset() {
 	*x = ReadFilesRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[70]
+	mi := &file_varvepb_varve_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5491,7 +5606,7 @@ func (x *ReadFilesRequest) String() string {
 func (*ReadFilesRequest) ProtoMessage() {}
 
 func (x *ReadFilesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[70]
+	mi := &file_varvepb_varve_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5504,7 +5619,7 @@ func (x *ReadFilesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFilesRequest.ProtoReflect.Descriptor instead.
 func (*ReadFilesRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{70}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *ReadFilesRequest) GetNamespace() string {
@@ -5547,7 +5662,7 @@ type ReadFilesResponse struct {
 
 func (x *ReadFilesResponse) Reset() {
 	*x = ReadFilesResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[71]
+	mi := &file_varvepb_varve_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5559,7 +5674,7 @@ func (x *ReadFilesResponse) String() string {
 func (*ReadFilesResponse) ProtoMessage() {}
 
 func (x *ReadFilesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[71]
+	mi := &file_varvepb_varve_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5572,7 +5687,7 @@ func (x *ReadFilesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFilesResponse.ProtoReflect.Descriptor instead.
 func (*ReadFilesResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{71}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *ReadFilesResponse) GetContents() []*Content {
@@ -5603,7 +5718,7 @@ type Content struct {
 
 func (x *Content) Reset() {
 	*x = Content{}
-	mi := &file_varvepb_varve_proto_msgTypes[72]
+	mi := &file_varvepb_varve_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5615,7 +5730,7 @@ func (x *Content) String() string {
 func (*Content) ProtoMessage() {}
 
 func (x *Content) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[72]
+	mi := &file_varvepb_varve_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5628,7 +5743,7 @@ func (x *Content) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Content.ProtoReflect.Descriptor instead.
 func (*Content) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{72}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *Content) GetFile() *File {
@@ -5653,18 +5768,20 @@ func (x *Content) GetError() *Error {
 }
 
 type CreateSnapshotRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Namespace     string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
-	Ref           string                 `protobuf:"bytes,2,opt,name=ref,proto3" json:"ref,omitempty"`
-	Name          string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
-	RequestId     *RequestId             `protobuf:"bytes,4,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Namespace string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	Ref       string                 `protobuf:"bytes,2,opt,name=ref,proto3" json:"ref,omitempty"`
+	Name      string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	RequestId *RequestId             `protobuf:"bytes,4,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// Makes a snapshot of only this folder, which ends in "/" and must have a file. It is invalid below level 3.
+	Folder        string `protobuf:"bytes,120,opt,name=folder,proto3" json:"folder,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CreateSnapshotRequest) Reset() {
 	*x = CreateSnapshotRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[73]
+	mi := &file_varvepb_varve_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5676,7 +5793,7 @@ func (x *CreateSnapshotRequest) String() string {
 func (*CreateSnapshotRequest) ProtoMessage() {}
 
 func (x *CreateSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[73]
+	mi := &file_varvepb_varve_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5689,7 +5806,7 @@ func (x *CreateSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*CreateSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{73}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *CreateSnapshotRequest) GetNamespace() string {
@@ -5720,6 +5837,13 @@ func (x *CreateSnapshotRequest) GetRequestId() *RequestId {
 	return nil
 }
 
+func (x *CreateSnapshotRequest) GetFolder() string {
+	if x != nil {
+		return x.Folder
+	}
+	return ""
+}
+
 type DeleteSnapshotRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Namespace     string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
@@ -5731,7 +5855,7 @@ type DeleteSnapshotRequest struct {
 
 func (x *DeleteSnapshotRequest) Reset() {
 	*x = DeleteSnapshotRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[74]
+	mi := &file_varvepb_varve_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5743,7 +5867,7 @@ func (x *DeleteSnapshotRequest) String() string {
 func (*DeleteSnapshotRequest) ProtoMessage() {}
 
 func (x *DeleteSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[74]
+	mi := &file_varvepb_varve_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5756,7 +5880,7 @@ func (x *DeleteSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*DeleteSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{74}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *DeleteSnapshotRequest) GetNamespace() string {
@@ -5793,7 +5917,7 @@ type ListSnapshotsRequest struct {
 
 func (x *ListSnapshotsRequest) Reset() {
 	*x = ListSnapshotsRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[75]
+	mi := &file_varvepb_varve_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5805,7 +5929,7 @@ func (x *ListSnapshotsRequest) String() string {
 func (*ListSnapshotsRequest) ProtoMessage() {}
 
 func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[75]
+	mi := &file_varvepb_varve_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5818,7 +5942,7 @@ func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{75}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *ListSnapshotsRequest) GetNamespace() string {
@@ -5852,7 +5976,7 @@ type ListSnapshotsResponse struct {
 
 func (x *ListSnapshotsResponse) Reset() {
 	*x = ListSnapshotsResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[76]
+	mi := &file_varvepb_varve_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5864,7 +5988,7 @@ func (x *ListSnapshotsResponse) String() string {
 func (*ListSnapshotsResponse) ProtoMessage() {}
 
 func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[76]
+	mi := &file_varvepb_varve_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5877,7 +6001,7 @@ func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsResponse.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{76}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *ListSnapshotsResponse) GetSnapshots() []*Snapshot {
@@ -5902,13 +6026,15 @@ type Snapshot struct {
 	// When its version was committed; 0 for version 0.
 	CommittedUnixMs int64 `protobuf:"varint,4,opt,name=committed_unix_ms,json=committedUnixMs,proto3" json:"committed_unix_ms,omitempty"`
 	Removed         bool  `protobuf:"varint,270,opt,name=removed,proto3" json:"removed,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Set if it has only this folder, which ends in "/".
+	Folder        string `protobuf:"bytes,120,opt,name=folder,proto3" json:"folder,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_varvepb_varve_proto_msgTypes[77]
+	mi := &file_varvepb_varve_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5920,7 +6046,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[77]
+	mi := &file_varvepb_varve_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5933,7 +6059,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{77}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *Snapshot) GetName() string {
@@ -5971,6 +6097,13 @@ func (x *Snapshot) GetRemoved() bool {
 	return false
 }
 
+func (x *Snapshot) GetFolder() string {
+	if x != nil {
+		return x.Folder
+	}
+	return ""
+}
+
 type LogRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Namespace string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
@@ -5988,7 +6121,7 @@ type LogRequest struct {
 
 func (x *LogRequest) Reset() {
 	*x = LogRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[78]
+	mi := &file_varvepb_varve_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6000,7 +6133,7 @@ func (x *LogRequest) String() string {
 func (*LogRequest) ProtoMessage() {}
 
 func (x *LogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[78]
+	mi := &file_varvepb_varve_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6013,7 +6146,7 @@ func (x *LogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRequest.ProtoReflect.Descriptor instead.
 func (*LogRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{78}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *LogRequest) GetNamespace() string {
@@ -6063,7 +6196,7 @@ type LogResponse struct {
 
 func (x *LogResponse) Reset() {
 	*x = LogResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[79]
+	mi := &file_varvepb_varve_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6075,7 +6208,7 @@ func (x *LogResponse) String() string {
 func (*LogResponse) ProtoMessage() {}
 
 func (x *LogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[79]
+	mi := &file_varvepb_varve_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6088,7 +6221,7 @@ func (x *LogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogResponse.ProtoReflect.Descriptor instead.
 func (*LogResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{79}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *LogResponse) GetEntries() []*LogEntry {
@@ -6119,14 +6252,21 @@ type LogEntry struct {
 	// In a file's log: the version that wrote it has expired, and only its time is still known.
 	Expired bool `protobuf:"varint,7,opt,name=expired,proto3" json:"expired,omitempty"`
 	// The name of the key that made the commit. Unlike the author, it cannot be chosen.
-	Committer     string `protobuf:"bytes,12,opt,name=committer,proto3" json:"committer,omitempty"`
+	Committer string `protobuf:"bytes,12,opt,name=committer,proto3" json:"committer,omitempty"`
+	// The entry stands for all the commits since the kept version before it, which have been thinned out. In a folder's log, the folder
+	// may differ from that one's. In a file's log, the file was deleted by then. The other fields are of this version's own commit.
+	Thinned bool `protobuf:"varint,120,opt,name=thinned,proto3" json:"thinned,omitempty"`
+	// With `expired`: a version that thinning keeps, and that has the file.
+	KeptIn uint64 `protobuf:"varint,121,opt,name=kept_in,json=keptIn,proto3" json:"kept_in,omitempty"`
+	// In the log of a whole namespace, for a version that thinning keeps.
+	Kept          *Kept `protobuf:"bytes,122,opt,name=kept,proto3" json:"kept,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_varvepb_varve_proto_msgTypes[80]
+	mi := &file_varvepb_varve_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6138,7 +6278,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[80]
+	mi := &file_varvepb_varve_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6151,7 +6291,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{80}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *LogEntry) GetVersion() uint64 {
@@ -6210,6 +6350,90 @@ func (x *LogEntry) GetCommitter() string {
 	return ""
 }
 
+func (x *LogEntry) GetThinned() bool {
+	if x != nil {
+		return x.Thinned
+	}
+	return false
+}
+
+func (x *LogEntry) GetKeptIn() uint64 {
+	if x != nil {
+		return x.KeptIn
+	}
+	return 0
+}
+
+func (x *LogEntry) GetKept() *Kept {
+	if x != nil {
+		return x.Kept
+	}
+	return nil
+}
+
+// Kept describes a version that thinning keeps, as the last of its hour.
+type Kept struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// It is also the last of its day.
+	Daily bool `protobuf:"varint,2,opt,name=daily,proto3" json:"daily,omitempty"`
+	// The earliest time of any later version. A date names this version up to just before that.
+	UntilUnixMs   int64 `protobuf:"varint,3,opt,name=until_unix_ms,json=untilUnixMs,proto3" json:"until_unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Kept) Reset() {
+	*x = Kept{}
+	mi := &file_varvepb_varve_proto_msgTypes[82]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Kept) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Kept) ProtoMessage() {}
+
+func (x *Kept) ProtoReflect() protoreflect.Message {
+	mi := &file_varvepb_varve_proto_msgTypes[82]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Kept.ProtoReflect.Descriptor instead.
+func (*Kept) Descriptor() ([]byte, []int) {
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{82}
+}
+
+func (x *Kept) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Kept) GetDaily() bool {
+	if x != nil {
+		return x.Daily
+	}
+	return false
+}
+
+func (x *Kept) GetUntilUnixMs() int64 {
+	if x != nil {
+		return x.UntilUnixMs
+	}
+	return 0
+}
+
 type DiffRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Namespace string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
@@ -6229,7 +6453,7 @@ type DiffRequest struct {
 
 func (x *DiffRequest) Reset() {
 	*x = DiffRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[81]
+	mi := &file_varvepb_varve_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6241,7 +6465,7 @@ func (x *DiffRequest) String() string {
 func (*DiffRequest) ProtoMessage() {}
 
 func (x *DiffRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[81]
+	mi := &file_varvepb_varve_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6254,7 +6478,7 @@ func (x *DiffRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffRequest.ProtoReflect.Descriptor instead.
 func (*DiffRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{81}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *DiffRequest) GetNamespace() string {
@@ -6323,7 +6547,7 @@ type DiffResponse struct {
 
 func (x *DiffResponse) Reset() {
 	*x = DiffResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[82]
+	mi := &file_varvepb_varve_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6335,7 +6559,7 @@ func (x *DiffResponse) String() string {
 func (*DiffResponse) ProtoMessage() {}
 
 func (x *DiffResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[82]
+	mi := &file_varvepb_varve_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6348,7 +6572,7 @@ func (x *DiffResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffResponse.ProtoReflect.Descriptor instead.
 func (*DiffResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{82}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *DiffResponse) GetDifferences() []*Difference {
@@ -6407,7 +6631,7 @@ type Contested struct {
 
 func (x *Contested) Reset() {
 	*x = Contested{}
-	mi := &file_varvepb_varve_proto_msgTypes[83]
+	mi := &file_varvepb_varve_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6419,7 +6643,7 @@ func (x *Contested) String() string {
 func (*Contested) ProtoMessage() {}
 
 func (x *Contested) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[83]
+	mi := &file_varvepb_varve_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6432,7 +6656,7 @@ func (x *Contested) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Contested.ProtoReflect.Descriptor instead.
 func (*Contested) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{83}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *Contested) GetPath() string {
@@ -6471,7 +6695,7 @@ type Difference struct {
 
 func (x *Difference) Reset() {
 	*x = Difference{}
-	mi := &file_varvepb_varve_proto_msgTypes[84]
+	mi := &file_varvepb_varve_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6483,7 +6707,7 @@ func (x *Difference) String() string {
 func (*Difference) ProtoMessage() {}
 
 func (x *Difference) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[84]
+	mi := &file_varvepb_varve_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6496,7 +6720,7 @@ func (x *Difference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Difference.ProtoReflect.Descriptor instead.
 func (*Difference) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{84}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *Difference) GetPath() string {
@@ -6547,7 +6771,7 @@ type FindBlocksRequest struct {
 
 func (x *FindBlocksRequest) Reset() {
 	*x = FindBlocksRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[85]
+	mi := &file_varvepb_varve_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6559,7 +6783,7 @@ func (x *FindBlocksRequest) String() string {
 func (*FindBlocksRequest) ProtoMessage() {}
 
 func (x *FindBlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[85]
+	mi := &file_varvepb_varve_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6572,7 +6796,7 @@ func (x *FindBlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindBlocksRequest.ProtoReflect.Descriptor instead.
 func (*FindBlocksRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{85}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *FindBlocksRequest) GetNamespace() string {
@@ -6606,7 +6830,7 @@ type FindBlocksResponse struct {
 
 func (x *FindBlocksResponse) Reset() {
 	*x = FindBlocksResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[86]
+	mi := &file_varvepb_varve_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6618,7 +6842,7 @@ func (x *FindBlocksResponse) String() string {
 func (*FindBlocksResponse) ProtoMessage() {}
 
 func (x *FindBlocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[86]
+	mi := &file_varvepb_varve_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6631,7 +6855,7 @@ func (x *FindBlocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindBlocksResponse.ProtoReflect.Descriptor instead.
 func (*FindBlocksResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{86}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *FindBlocksResponse) GetFound() []bool {
@@ -6671,7 +6895,7 @@ type BeginTransactionRequest struct {
 
 func (x *BeginTransactionRequest) Reset() {
 	*x = BeginTransactionRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[87]
+	mi := &file_varvepb_varve_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6683,7 +6907,7 @@ func (x *BeginTransactionRequest) String() string {
 func (*BeginTransactionRequest) ProtoMessage() {}
 
 func (x *BeginTransactionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[87]
+	mi := &file_varvepb_varve_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6696,7 +6920,7 @@ func (x *BeginTransactionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginTransactionRequest.ProtoReflect.Descriptor instead.
 func (*BeginTransactionRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{87}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *BeginTransactionRequest) GetNamespace() string {
@@ -6800,7 +7024,7 @@ type CommitTransactionRequest struct {
 
 func (x *CommitTransactionRequest) Reset() {
 	*x = CommitTransactionRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[88]
+	mi := &file_varvepb_varve_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6812,7 +7036,7 @@ func (x *CommitTransactionRequest) String() string {
 func (*CommitTransactionRequest) ProtoMessage() {}
 
 func (x *CommitTransactionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[88]
+	mi := &file_varvepb_varve_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6825,7 +7049,7 @@ func (x *CommitTransactionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitTransactionRequest.ProtoReflect.Descriptor instead.
 func (*CommitTransactionRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{88}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *CommitTransactionRequest) GetNamespace() string {
@@ -6877,7 +7101,7 @@ type TransactionRequest struct {
 
 func (x *TransactionRequest) Reset() {
 	*x = TransactionRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[89]
+	mi := &file_varvepb_varve_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6889,7 +7113,7 @@ func (x *TransactionRequest) String() string {
 func (*TransactionRequest) ProtoMessage() {}
 
 func (x *TransactionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[89]
+	mi := &file_varvepb_varve_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6902,7 +7126,7 @@ func (x *TransactionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionRequest.ProtoReflect.Descriptor instead.
 func (*TransactionRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{89}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *TransactionRequest) GetNamespace() string {
@@ -6941,7 +7165,7 @@ type AbortTransactionResponse struct {
 
 func (x *AbortTransactionResponse) Reset() {
 	*x = AbortTransactionResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[90]
+	mi := &file_varvepb_varve_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6953,7 +7177,7 @@ func (x *AbortTransactionResponse) String() string {
 func (*AbortTransactionResponse) ProtoMessage() {}
 
 func (x *AbortTransactionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[90]
+	mi := &file_varvepb_varve_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6966,7 +7190,7 @@ func (x *AbortTransactionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortTransactionResponse.ProtoReflect.Descriptor instead.
 func (*AbortTransactionResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{90}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{92}
 }
 
 type ListTransactionsRequest struct {
@@ -6975,14 +7199,19 @@ type ListTransactionsRequest struct {
 	// Lists the branches instead.
 	Branches bool `protobuf:"varint,2,opt,name=branches,proto3" json:"branches,omitempty"`
 	// With `branches`, gives instead a page of those that have ended. It is empty, or the last page's `next`. It is invalid below level 2.
-	EndedFrom     *string `protobuf:"bytes,600,opt,name=ended_from,json=endedFrom,proto3,oneof" json:"ended_from,omitempty"`
+	EndedFrom *string `protobuf:"bytes,600,opt,name=ended_from,json=endedFrom,proto3,oneof" json:"ended_from,omitempty"`
+	// The `next` of the page before.
+	From uint64 `protobuf:"varint,120,opt,name=from,proto3" json:"from,omitempty"`
+	// These spare a search of a long list: only those of an author, or the one with a ref. Below level 3 they are passed over.
+	Author        string `protobuf:"bytes,121,opt,name=author,proto3" json:"author,omitempty"`
+	Ref           string `protobuf:"bytes,122,opt,name=ref,proto3" json:"ref,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListTransactionsRequest) Reset() {
 	*x = ListTransactionsRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[91]
+	mi := &file_varvepb_varve_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6994,7 +7223,7 @@ func (x *ListTransactionsRequest) String() string {
 func (*ListTransactionsRequest) ProtoMessage() {}
 
 func (x *ListTransactionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[91]
+	mi := &file_varvepb_varve_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7007,7 +7236,7 @@ func (x *ListTransactionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTransactionsRequest.ProtoReflect.Descriptor instead.
 func (*ListTransactionsRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{91}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *ListTransactionsRequest) GetNamespace() string {
@@ -7031,18 +7260,41 @@ func (x *ListTransactionsRequest) GetEndedFrom() string {
 	return ""
 }
 
+func (x *ListTransactionsRequest) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *ListTransactionsRequest) GetAuthor() string {
+	if x != nil {
+		return x.Author
+	}
+	return ""
+}
+
+func (x *ListTransactionsRequest) GetRef() string {
+	if x != nil {
+		return x.Ref
+	}
+	return ""
+}
+
 type ListTransactionsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Oldest first.
-	Transactions  []*Transaction `protobuf:"bytes,1,rep,name=transactions,proto3" json:"transactions,omitempty"`
-	Ended         *EndedBranches `protobuf:"bytes,600,opt,name=ended,proto3" json:"ended,omitempty"`
+	Transactions []*Transaction `protobuf:"bytes,1,rep,name=transactions,proto3" json:"transactions,omitempty"`
+	Ended        *EndedBranches `protobuf:"bytes,600,opt,name=ended,proto3" json:"ended,omitempty"`
+	// 0 on the last page. Any other has 32,768 transactions.
+	Next          uint64 `protobuf:"varint,120,opt,name=next,proto3" json:"next,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListTransactionsResponse) Reset() {
 	*x = ListTransactionsResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[92]
+	mi := &file_varvepb_varve_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7054,7 +7306,7 @@ func (x *ListTransactionsResponse) String() string {
 func (*ListTransactionsResponse) ProtoMessage() {}
 
 func (x *ListTransactionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[92]
+	mi := &file_varvepb_varve_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7067,7 +7319,7 @@ func (x *ListTransactionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTransactionsResponse.ProtoReflect.Descriptor instead.
 func (*ListTransactionsResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{92}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *ListTransactionsResponse) GetTransactions() []*Transaction {
@@ -7082,6 +7334,13 @@ func (x *ListTransactionsResponse) GetEnded() *EndedBranches {
 		return x.Ended
 	}
 	return nil
+}
+
+func (x *ListTransactionsResponse) GetNext() uint64 {
+	if x != nil {
+		return x.Next
+	}
+	return 0
 }
 
 type Transaction struct {
@@ -7106,7 +7365,7 @@ type Transaction struct {
 
 func (x *Transaction) Reset() {
 	*x = Transaction{}
-	mi := &file_varvepb_varve_proto_msgTypes[93]
+	mi := &file_varvepb_varve_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7118,7 +7377,7 @@ func (x *Transaction) String() string {
 func (*Transaction) ProtoMessage() {}
 
 func (x *Transaction) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[93]
+	mi := &file_varvepb_varve_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7131,7 +7390,7 @@ func (x *Transaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transaction.ProtoReflect.Descriptor instead.
 func (*Transaction) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{93}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *Transaction) GetRef() string {
@@ -7213,7 +7472,7 @@ type AuditRequest struct {
 
 func (x *AuditRequest) Reset() {
 	*x = AuditRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[94]
+	mi := &file_varvepb_varve_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7225,7 +7484,7 @@ func (x *AuditRequest) String() string {
 func (*AuditRequest) ProtoMessage() {}
 
 func (x *AuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[94]
+	mi := &file_varvepb_varve_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7238,7 +7497,7 @@ func (x *AuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRequest.ProtoReflect.Descriptor instead.
 func (*AuditRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{94}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{96}
 }
 
 func (x *AuditRequest) GetNamespace() string {
@@ -7274,7 +7533,7 @@ type AuditResponse struct {
 
 func (x *AuditResponse) Reset() {
 	*x = AuditResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[95]
+	mi := &file_varvepb_varve_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7286,7 +7545,7 @@ func (x *AuditResponse) String() string {
 func (*AuditResponse) ProtoMessage() {}
 
 func (x *AuditResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[95]
+	mi := &file_varvepb_varve_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7299,7 +7558,7 @@ func (x *AuditResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditResponse.ProtoReflect.Descriptor instead.
 func (*AuditResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{95}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{97}
 }
 
 func (x *AuditResponse) GetClean() bool {
@@ -7417,7 +7676,7 @@ type FeedRequest struct {
 
 func (x *FeedRequest) Reset() {
 	*x = FeedRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[96]
+	mi := &file_varvepb_varve_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7429,7 +7688,7 @@ func (x *FeedRequest) String() string {
 func (*FeedRequest) ProtoMessage() {}
 
 func (x *FeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[96]
+	mi := &file_varvepb_varve_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7442,7 +7701,7 @@ func (x *FeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedRequest.ProtoReflect.Descriptor instead.
 func (*FeedRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{96}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{98}
 }
 
 func (x *FeedRequest) GetNamespace() string {
@@ -7519,7 +7778,7 @@ type FeedResponse struct {
 
 func (x *FeedResponse) Reset() {
 	*x = FeedResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[97]
+	mi := &file_varvepb_varve_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7531,7 +7790,7 @@ func (x *FeedResponse) String() string {
 func (*FeedResponse) ProtoMessage() {}
 
 func (x *FeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[97]
+	mi := &file_varvepb_varve_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7544,7 +7803,7 @@ func (x *FeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedResponse.ProtoReflect.Descriptor instead.
 func (*FeedResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{97}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{99}
 }
 
 func (x *FeedResponse) GetVersions() []*FeedVersion {
@@ -7600,7 +7859,7 @@ type FeedKeysRequest struct {
 
 func (x *FeedKeysRequest) Reset() {
 	*x = FeedKeysRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[98]
+	mi := &file_varvepb_varve_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7612,7 +7871,7 @@ func (x *FeedKeysRequest) String() string {
 func (*FeedKeysRequest) ProtoMessage() {}
 
 func (x *FeedKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[98]
+	mi := &file_varvepb_varve_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7625,7 +7884,7 @@ func (x *FeedKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedKeysRequest.ProtoReflect.Descriptor instead.
 func (*FeedKeysRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{98}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{100}
 }
 
 func (x *FeedKeysRequest) GetNamespace() string {
@@ -7657,7 +7916,7 @@ type UsedKeys struct {
 
 func (x *UsedKeys) Reset() {
 	*x = UsedKeys{}
-	mi := &file_varvepb_varve_proto_msgTypes[99]
+	mi := &file_varvepb_varve_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7669,7 +7928,7 @@ func (x *UsedKeys) String() string {
 func (*UsedKeys) ProtoMessage() {}
 
 func (x *UsedKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[99]
+	mi := &file_varvepb_varve_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7682,7 +7941,7 @@ func (x *UsedKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsedKeys.ProtoReflect.Descriptor instead.
 func (*UsedKeys) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{99}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{101}
 }
 
 func (x *UsedKeys) GetListed() []*UsedKey {
@@ -7719,7 +7978,7 @@ type UsedKey struct {
 
 func (x *UsedKey) Reset() {
 	*x = UsedKey{}
-	mi := &file_varvepb_varve_proto_msgTypes[100]
+	mi := &file_varvepb_varve_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7731,7 +7990,7 @@ func (x *UsedKey) String() string {
 func (*UsedKey) ProtoMessage() {}
 
 func (x *UsedKey) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[100]
+	mi := &file_varvepb_varve_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7744,7 +8003,7 @@ func (x *UsedKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsedKey.ProtoReflect.Descriptor instead.
 func (*UsedKey) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{100}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{102}
 }
 
 func (x *UsedKey) GetSha256() []byte {
@@ -7779,7 +8038,7 @@ type KeysPlace struct {
 
 func (x *KeysPlace) Reset() {
 	*x = KeysPlace{}
-	mi := &file_varvepb_varve_proto_msgTypes[101]
+	mi := &file_varvepb_varve_proto_msgTypes[103]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7791,7 +8050,7 @@ func (x *KeysPlace) String() string {
 func (*KeysPlace) ProtoMessage() {}
 
 func (x *KeysPlace) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[101]
+	mi := &file_varvepb_varve_proto_msgTypes[103]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7804,7 +8063,7 @@ func (x *KeysPlace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeysPlace.ProtoReflect.Descriptor instead.
 func (*KeysPlace) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{101}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{103}
 }
 
 func (x *KeysPlace) GetLoggedMs() uint64 {
@@ -7834,7 +8093,7 @@ type EndedBranches struct {
 
 func (x *EndedBranches) Reset() {
 	*x = EndedBranches{}
-	mi := &file_varvepb_varve_proto_msgTypes[102]
+	mi := &file_varvepb_varve_proto_msgTypes[104]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7846,7 +8105,7 @@ func (x *EndedBranches) String() string {
 func (*EndedBranches) ProtoMessage() {}
 
 func (x *EndedBranches) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[102]
+	mi := &file_varvepb_varve_proto_msgTypes[104]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7859,7 +8118,7 @@ func (x *EndedBranches) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedBranches.ProtoReflect.Descriptor instead.
 func (*EndedBranches) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{102}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{104}
 }
 
 func (x *EndedBranches) GetListed() []*EndedBranch {
@@ -7891,7 +8150,7 @@ type EndedBranch struct {
 
 func (x *EndedBranch) Reset() {
 	*x = EndedBranch{}
-	mi := &file_varvepb_varve_proto_msgTypes[103]
+	mi := &file_varvepb_varve_proto_msgTypes[105]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7903,7 +8162,7 @@ func (x *EndedBranch) String() string {
 func (*EndedBranch) ProtoMessage() {}
 
 func (x *EndedBranch) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[103]
+	mi := &file_varvepb_varve_proto_msgTypes[105]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7916,7 +8175,7 @@ func (x *EndedBranch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedBranch.ProtoReflect.Descriptor instead.
 func (*EndedBranch) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{103}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{105}
 }
 
 func (x *EndedBranch) GetName() string {
@@ -7971,7 +8230,7 @@ type Deletions struct {
 
 func (x *Deletions) Reset() {
 	*x = Deletions{}
-	mi := &file_varvepb_varve_proto_msgTypes[104]
+	mi := &file_varvepb_varve_proto_msgTypes[106]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7983,7 +8242,7 @@ func (x *Deletions) String() string {
 func (*Deletions) ProtoMessage() {}
 
 func (x *Deletions) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[104]
+	mi := &file_varvepb_varve_proto_msgTypes[106]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7996,7 +8255,7 @@ func (x *Deletions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deletions.ProtoReflect.Descriptor instead.
 func (*Deletions) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{104}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{106}
 }
 
 func (x *Deletions) GetUpTo() uint64 {
@@ -8045,7 +8304,7 @@ type Deletion struct {
 
 func (x *Deletion) Reset() {
 	*x = Deletion{}
-	mi := &file_varvepb_varve_proto_msgTypes[105]
+	mi := &file_varvepb_varve_proto_msgTypes[107]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8057,7 +8316,7 @@ func (x *Deletion) String() string {
 func (*Deletion) ProtoMessage() {}
 
 func (x *Deletion) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[105]
+	mi := &file_varvepb_varve_proto_msgTypes[107]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8070,7 +8329,7 @@ func (x *Deletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deletion.ProtoReflect.Descriptor instead.
 func (*Deletion) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{105}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{107}
 }
 
 func (x *Deletion) GetPath() string {
@@ -8113,7 +8372,7 @@ type FeedVersion struct {
 
 func (x *FeedVersion) Reset() {
 	*x = FeedVersion{}
-	mi := &file_varvepb_varve_proto_msgTypes[106]
+	mi := &file_varvepb_varve_proto_msgTypes[108]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8125,7 +8384,7 @@ func (x *FeedVersion) String() string {
 func (*FeedVersion) ProtoMessage() {}
 
 func (x *FeedVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[106]
+	mi := &file_varvepb_varve_proto_msgTypes[108]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8138,7 +8397,7 @@ func (x *FeedVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedVersion.ProtoReflect.Descriptor instead.
 func (*FeedVersion) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{106}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{108}
 }
 
 func (x *FeedVersion) GetEntry() *LogEntry {
@@ -8198,7 +8457,7 @@ type FeedChange struct {
 
 func (x *FeedChange) Reset() {
 	*x = FeedChange{}
-	mi := &file_varvepb_varve_proto_msgTypes[107]
+	mi := &file_varvepb_varve_proto_msgTypes[109]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8210,7 +8469,7 @@ func (x *FeedChange) String() string {
 func (*FeedChange) ProtoMessage() {}
 
 func (x *FeedChange) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[107]
+	mi := &file_varvepb_varve_proto_msgTypes[109]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8223,7 +8482,7 @@ func (x *FeedChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedChange.ProtoReflect.Descriptor instead.
 func (*FeedChange) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{107}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{109}
 }
 
 func (x *FeedChange) GetFile() *File {
@@ -8273,7 +8532,7 @@ type MergeRules struct {
 
 func (x *MergeRules) Reset() {
 	*x = MergeRules{}
-	mi := &file_varvepb_varve_proto_msgTypes[108]
+	mi := &file_varvepb_varve_proto_msgTypes[110]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8285,7 +8544,7 @@ func (x *MergeRules) String() string {
 func (*MergeRules) ProtoMessage() {}
 
 func (x *MergeRules) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[108]
+	mi := &file_varvepb_varve_proto_msgTypes[110]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8298,7 +8557,7 @@ func (x *MergeRules) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeRules.ProtoReflect.Descriptor instead.
 func (*MergeRules) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{108}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{110}
 }
 
 func (x *MergeRules) GetConditional() bool {
@@ -8354,7 +8613,7 @@ type Mirror struct {
 
 func (x *Mirror) Reset() {
 	*x = Mirror{}
-	mi := &file_varvepb_varve_proto_msgTypes[109]
+	mi := &file_varvepb_varve_proto_msgTypes[111]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8366,7 +8625,7 @@ func (x *Mirror) String() string {
 func (*Mirror) ProtoMessage() {}
 
 func (x *Mirror) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[109]
+	mi := &file_varvepb_varve_proto_msgTypes[111]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8379,7 +8638,7 @@ func (x *Mirror) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mirror.ProtoReflect.Descriptor instead.
 func (*Mirror) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{109}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{111}
 }
 
 func (x *Mirror) GetSourceId() uint64 {
@@ -8436,7 +8695,7 @@ type StagedVersion struct {
 
 func (x *StagedVersion) Reset() {
 	*x = StagedVersion{}
-	mi := &file_varvepb_varve_proto_msgTypes[110]
+	mi := &file_varvepb_varve_proto_msgTypes[112]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8448,7 +8707,7 @@ func (x *StagedVersion) String() string {
 func (*StagedVersion) ProtoMessage() {}
 
 func (x *StagedVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[110]
+	mi := &file_varvepb_varve_proto_msgTypes[112]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8461,7 +8720,7 @@ func (x *StagedVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagedVersion.ProtoReflect.Descriptor instead.
 func (*StagedVersion) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{110}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{112}
 }
 
 func (x *StagedVersion) GetEntry() *LogEntry {
@@ -8503,6 +8762,7 @@ type ImportRequest struct {
 	//	*ImportRequest_Lost
 	//	*ImportRequest_EndedBranches
 	//	*ImportRequest_UsedKeys
+	//	*ImportRequest_Kept
 	Step          isImportRequest_Step `protobuf_oneof:"step"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -8510,7 +8770,7 @@ type ImportRequest struct {
 
 func (x *ImportRequest) Reset() {
 	*x = ImportRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[111]
+	mi := &file_varvepb_varve_proto_msgTypes[113]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8522,7 +8782,7 @@ func (x *ImportRequest) String() string {
 func (*ImportRequest) ProtoMessage() {}
 
 func (x *ImportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[111]
+	mi := &file_varvepb_varve_proto_msgTypes[113]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8535,7 +8795,7 @@ func (x *ImportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportRequest.ProtoReflect.Descriptor instead.
 func (*ImportRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{111}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{113}
 }
 
 func (x *ImportRequest) GetNamespace() string {
@@ -8656,6 +8916,15 @@ func (x *ImportRequest) GetUsedKeys() *UsedKeys {
 	return nil
 }
 
+func (x *ImportRequest) GetKept() *ImportKept {
+	if x != nil {
+		if x, ok := x.Step.(*ImportRequest_Kept); ok {
+			return x.Kept
+		}
+	}
+	return nil
+}
+
 type isImportRequest_Step interface {
 	isImportRequest_Step()
 }
@@ -8704,6 +8973,11 @@ type ImportRequest_UsedKeys struct {
 	UsedKeys *UsedKeys `protobuf:"bytes,640,opt,name=used_keys,json=usedKeys,proto3,oneof"`
 }
 
+type ImportRequest_Kept struct {
+	// It is invalid below level 3.
+	Kept *ImportKept `protobuf:"bytes,120,opt,name=kept,proto3,oneof"`
+}
+
 func (*ImportRequest_Source) isImportRequest_Step() {}
 
 func (*ImportRequest_Versions) isImportRequest_Step() {}
@@ -8724,6 +8998,8 @@ func (*ImportRequest_EndedBranches) isImportRequest_Step() {}
 
 func (*ImportRequest_UsedKeys) isImportRequest_Step() {}
 
+func (*ImportRequest_Kept) isImportRequest_Step() {}
+
 // ImportVersions makes whole versions, whose numbers follow the head one by one, of blocks that the mirror has. It may make only the
 // first few. If the first is refused with send_alone, send that as an ImportPart.
 type ImportVersions struct {
@@ -8736,7 +9012,7 @@ type ImportVersions struct {
 
 func (x *ImportVersions) Reset() {
 	*x = ImportVersions{}
-	mi := &file_varvepb_varve_proto_msgTypes[112]
+	mi := &file_varvepb_varve_proto_msgTypes[114]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8748,7 +9024,7 @@ func (x *ImportVersions) String() string {
 func (*ImportVersions) ProtoMessage() {}
 
 func (x *ImportVersions) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[112]
+	mi := &file_varvepb_varve_proto_msgTypes[114]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8761,7 +9037,7 @@ func (x *ImportVersions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportVersions.ProtoReflect.Descriptor instead.
 func (*ImportVersions) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{112}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{114}
 }
 
 func (x *ImportVersions) GetVersions() []*FeedVersion {
@@ -8782,7 +9058,7 @@ type ImportBegin struct {
 
 func (x *ImportBegin) Reset() {
 	*x = ImportBegin{}
-	mi := &file_varvepb_varve_proto_msgTypes[113]
+	mi := &file_varvepb_varve_proto_msgTypes[115]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8794,7 +9070,7 @@ func (x *ImportBegin) String() string {
 func (*ImportBegin) ProtoMessage() {}
 
 func (x *ImportBegin) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[113]
+	mi := &file_varvepb_varve_proto_msgTypes[115]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8807,7 +9083,7 @@ func (x *ImportBegin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportBegin.ProtoReflect.Descriptor instead.
 func (*ImportBegin) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{113}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{115}
 }
 
 func (x *ImportBegin) GetBranch() *Transaction {
@@ -8832,7 +9108,7 @@ type ImportPart struct {
 
 func (x *ImportPart) Reset() {
 	*x = ImportPart{}
-	mi := &file_varvepb_varve_proto_msgTypes[114]
+	mi := &file_varvepb_varve_proto_msgTypes[116]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8844,7 +9120,7 @@ func (x *ImportPart) String() string {
 func (*ImportPart) ProtoMessage() {}
 
 func (x *ImportPart) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[114]
+	mi := &file_varvepb_varve_proto_msgTypes[116]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8857,7 +9133,7 @@ func (x *ImportPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportPart.ProtoReflect.Descriptor instead.
 func (*ImportPart) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{114}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{116}
 }
 
 func (x *ImportPart) GetTransaction() string {
@@ -8900,7 +9176,7 @@ type ImportLost struct {
 
 func (x *ImportLost) Reset() {
 	*x = ImportLost{}
-	mi := &file_varvepb_varve_proto_msgTypes[115]
+	mi := &file_varvepb_varve_proto_msgTypes[117]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8912,7 +9188,7 @@ func (x *ImportLost) String() string {
 func (*ImportLost) ProtoMessage() {}
 
 func (x *ImportLost) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[115]
+	mi := &file_varvepb_varve_proto_msgTypes[117]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8925,7 +9201,7 @@ func (x *ImportLost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportLost.ProtoReflect.Descriptor instead.
 func (*ImportLost) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{115}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{117}
 }
 
 func (x *ImportLost) GetTransaction() string {
@@ -8952,7 +9228,7 @@ type ImportSnapshots struct {
 
 func (x *ImportSnapshots) Reset() {
 	*x = ImportSnapshots{}
-	mi := &file_varvepb_varve_proto_msgTypes[116]
+	mi := &file_varvepb_varve_proto_msgTypes[118]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8964,7 +9240,7 @@ func (x *ImportSnapshots) String() string {
 func (*ImportSnapshots) ProtoMessage() {}
 
 func (x *ImportSnapshots) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[116]
+	mi := &file_varvepb_varve_proto_msgTypes[118]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8977,12 +9253,58 @@ func (x *ImportSnapshots) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportSnapshots.ProtoReflect.Descriptor instead.
 func (*ImportSnapshots) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{116}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{118}
 }
 
 func (x *ImportSnapshots) GetSnapshots() []*Snapshot {
 	if x != nil {
 		return x.Snapshots
+	}
+	return nil
+}
+
+// ImportKept names versions that the mirror has, and that thinning keeps at the source. Their age counts from the import.
+type ImportKept struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most 1,000.
+	Listed        []*Kept `protobuf:"bytes,1,rep,name=listed,proto3" json:"listed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ImportKept) Reset() {
+	*x = ImportKept{}
+	mi := &file_varvepb_varve_proto_msgTypes[119]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImportKept) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImportKept) ProtoMessage() {}
+
+func (x *ImportKept) ProtoReflect() protoreflect.Message {
+	mi := &file_varvepb_varve_proto_msgTypes[119]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImportKept.ProtoReflect.Descriptor instead.
+func (*ImportKept) Descriptor() ([]byte, []int) {
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{119}
+}
+
+func (x *ImportKept) GetListed() []*Kept {
+	if x != nil {
+		return x.Listed
 	}
 	return nil
 }
@@ -9004,7 +9326,7 @@ type ImportFinish struct {
 
 func (x *ImportFinish) Reset() {
 	*x = ImportFinish{}
-	mi := &file_varvepb_varve_proto_msgTypes[117]
+	mi := &file_varvepb_varve_proto_msgTypes[120]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9016,7 +9338,7 @@ func (x *ImportFinish) String() string {
 func (*ImportFinish) ProtoMessage() {}
 
 func (x *ImportFinish) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[117]
+	mi := &file_varvepb_varve_proto_msgTypes[120]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9029,7 +9351,7 @@ func (x *ImportFinish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportFinish.ProtoReflect.Descriptor instead.
 func (*ImportFinish) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{117}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{120}
 }
 
 func (x *ImportFinish) GetHead() uint64 {
@@ -9068,7 +9390,7 @@ type GetUpgradeRequest struct {
 
 func (x *GetUpgradeRequest) Reset() {
 	*x = GetUpgradeRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[118]
+	mi := &file_varvepb_varve_proto_msgTypes[121]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9080,7 +9402,7 @@ func (x *GetUpgradeRequest) String() string {
 func (*GetUpgradeRequest) ProtoMessage() {}
 
 func (x *GetUpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[118]
+	mi := &file_varvepb_varve_proto_msgTypes[121]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9093,7 +9415,7 @@ func (x *GetUpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUpgradeRequest.ProtoReflect.Descriptor instead.
 func (*GetUpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{118}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{121}
 }
 
 type FinishUpgradeRequest struct {
@@ -9104,7 +9426,7 @@ type FinishUpgradeRequest struct {
 
 func (x *FinishUpgradeRequest) Reset() {
 	*x = FinishUpgradeRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[119]
+	mi := &file_varvepb_varve_proto_msgTypes[122]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9116,7 +9438,7 @@ func (x *FinishUpgradeRequest) String() string {
 func (*FinishUpgradeRequest) ProtoMessage() {}
 
 func (x *FinishUpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[119]
+	mi := &file_varvepb_varve_proto_msgTypes[122]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9129,7 +9451,7 @@ func (x *FinishUpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishUpgradeRequest.ProtoReflect.Descriptor instead.
 func (*FinishUpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{119}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{122}
 }
 
 type Upgrade struct {
@@ -9152,7 +9474,7 @@ type Upgrade struct {
 
 func (x *Upgrade) Reset() {
 	*x = Upgrade{}
-	mi := &file_varvepb_varve_proto_msgTypes[120]
+	mi := &file_varvepb_varve_proto_msgTypes[123]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9164,7 +9486,7 @@ func (x *Upgrade) String() string {
 func (*Upgrade) ProtoMessage() {}
 
 func (x *Upgrade) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[120]
+	mi := &file_varvepb_varve_proto_msgTypes[123]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9177,7 +9499,7 @@ func (x *Upgrade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upgrade.ProtoReflect.Descriptor instead.
 func (*Upgrade) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{120}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{123}
 }
 
 func (x *Upgrade) GetLevel() uint32 {
@@ -9243,7 +9565,7 @@ type LeftBehind struct {
 
 func (x *LeftBehind) Reset() {
 	*x = LeftBehind{}
-	mi := &file_varvepb_varve_proto_msgTypes[121]
+	mi := &file_varvepb_varve_proto_msgTypes[124]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9255,7 +9577,7 @@ func (x *LeftBehind) String() string {
 func (*LeftBehind) ProtoMessage() {}
 
 func (x *LeftBehind) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[121]
+	mi := &file_varvepb_varve_proto_msgTypes[124]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9268,7 +9590,7 @@ func (x *LeftBehind) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeftBehind.ProtoReflect.Descriptor instead.
 func (*LeftBehind) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{121}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{124}
 }
 
 func (x *LeftBehind) GetWhat() string {
@@ -9304,7 +9626,7 @@ type NodeBuild struct {
 
 func (x *NodeBuild) Reset() {
 	*x = NodeBuild{}
-	mi := &file_varvepb_varve_proto_msgTypes[122]
+	mi := &file_varvepb_varve_proto_msgTypes[125]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9316,7 +9638,7 @@ func (x *NodeBuild) String() string {
 func (*NodeBuild) ProtoMessage() {}
 
 func (x *NodeBuild) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[122]
+	mi := &file_varvepb_varve_proto_msgTypes[125]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9329,7 +9651,7 @@ func (x *NodeBuild) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeBuild.ProtoReflect.Descriptor instead.
 func (*NodeBuild) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{122}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{125}
 }
 
 func (x *NodeBuild) GetName() string {
@@ -9461,7 +9783,7 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"seen_epoch\x18d \x01(\x04H\x00R\tseenEpoch\x88\x01\x01B\r\n" +
 	"\v_seen_epoch\"\x13\n" +
 	"\x11SetPublicResponse\"\x0f\n" +
-	"\rStatusRequest\"\x85\n" +
+	"\rStatusRequest\"\xce\n" +
 	"\n" +
 	"\x0eStatusResponse\x12\x1d\n" +
 	"\n" +
@@ -9501,7 +9823,8 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\fwrite_p50_ms\x18# \x01(\rR\n" +
 	"writeP50Ms\x12 \n" +
 	"\fwrite_p99_ms\x18$ \x01(\rR\n" +
-	"writeP99Ms\x1a9\n" +
+	"writeP99Ms\x12G\n" +
+	"\x11open_transactions\x18x \x03(\v2\x1a.varve.v1.OpenTransactionsR\x10openTransactions\x1a9\n" +
 	"\vBuildsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1aD\n" +
@@ -9529,7 +9852,15 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\x0ewithout_backup\x18\x8d\x01 \x01(\rR\rwithoutBackup\"R\n" +
 	"\fHotNamespace\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
-	"\x13requests_per_second\x18\x02 \x01(\x01R\x11requestsPerSecond\"\x80\x01\n" +
+	"\x13requests_per_second\x18\x02 \x01(\x01R\x11requestsPerSecond\"\xa7\x01\n" +
+	"\x10OpenTransactions\x12\x1c\n" +
+	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x1d\n" +
+	"\n" +
+	"access_key\x18\x02 \x01(\tR\taccessKey\x12\x14\n" +
+	"\x05count\x18\x03 \x01(\x04R\x05count\x12!\n" +
+	"\fstaged_bytes\x18\x04 \x01(\x04R\vstagedBytes\x12\x1d\n" +
+	"\n" +
+	"near_limit\x18\x05 \x01(\bR\tnearLimit\"\x80\x01\n" +
 	"\x04Home\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\tR\x05nodes\x12\x1a\n" +
 	"\bgateways\x18\x02 \x03(\tR\bgateways\x12\x1e\n" +
@@ -9624,7 +9955,7 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\areasons\x18\x02 \x03(\tR\areasons\"4\n" +
 	"\x06Scheme\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\rR\x04data\x12\x16\n" +
-	"\x06parity\x18\x02 \x01(\rR\x06parity\"\xa1\x04\n" +
+	"\x06parity\x18\x02 \x01(\rR\x06parity\"\x9a\x05\n" +
 	"\bSettings\x12#\n" +
 	"\n" +
 	"protection\x18\x01 \x01(\tH\x00R\n" +
@@ -9639,7 +9970,9 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\x10keep_keys_for_ms\x18\b \x01(\x04H\x05R\rkeepKeysForMs\x88\x01\x01\x12$\n" +
 	"\vquota_bytes\x18x \x01(\x04H\x06R\n" +
 	"quotaBytes\x88\x01\x01\x12\x1f\n" +
-	"\bhard_cap\x18\xa0\x01 \x01(\bH\aR\ahardCap\x88\x01\x01B\r\n" +
+	"\bhard_cap\x18\xa0\x01 \x01(\bH\aR\ahardCap\x88\x01\x01\x12)\n" +
+	"\x0ekeep_hourly_ms\x18y \x01(\x04H\bR\fkeepHourlyMs\x88\x01\x01\x12'\n" +
+	"\rkeep_daily_ms\x18z \x01(\x04H\tR\vkeepDailyMs\x88\x01\x01B\r\n" +
 	"\v_protectionB\r\n" +
 	"\v_block_sizeB\x10\n" +
 	"\x0e_keep_versionsB\x0e\n" +
@@ -9647,7 +9980,9 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\x11_max_staged_bytesB\x13\n" +
 	"\x11_keep_keys_for_msB\x0e\n" +
 	"\f_quota_bytesB\v\n" +
-	"\t_hard_cap\"\x9a\x06\n" +
+	"\t_hard_capB\x11\n" +
+	"\x0f_keep_hourly_msB\x10\n" +
+	"\x0e_keep_daily_ms\"\xc5\x06\n" +
 	"\tNamespace\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x12\n" +
@@ -9676,7 +10011,8 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"recoveries\x12\x1c\n" +
 	"\x06origin\x18\x8e\x02 \x01(\x04H\x00R\x06origin\x88\x01\x01\x12)\n" +
 	"\x06mirror\x18\x8f\x02 \x01(\v2\x10.varve.v1.MirrorR\x06mirror\x12\x19\n" +
-	"\alimited\x18\xaf\x01 \x01(\bR\alimitedB\t\n" +
+	"\alimited\x18\xaf\x01 \x01(\bR\alimited\x12)\n" +
+	"\x10thinned_versions\x18x \x01(\x04R\x0fthinnedVersionsB\t\n" +
 	"\a_origin\"\xd5\x01\n" +
 	"\x16CreateNamespaceRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
@@ -9843,13 +10179,14 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\aContent\x12\"\n" +
 	"\x04file\x18\x01 \x01(\v2\x0e.varve.v1.FileR\x04file\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12%\n" +
-	"\x05error\x18\x03 \x01(\v2\x0f.varve.v1.ErrorR\x05error\"\x8f\x01\n" +
+	"\x05error\x18\x03 \x01(\v2\x0f.varve.v1.ErrorR\x05error\"\xa7\x01\n" +
 	"\x15CreateSnapshotRequest\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x10\n" +
 	"\x03ref\x18\x02 \x01(\tR\x03ref\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x122\n" +
 	"\n" +
-	"request_id\x18\x04 \x01(\v2\x13.varve.v1.RequestIdR\trequestId\"}\n" +
+	"request_id\x18\x04 \x01(\v2\x13.varve.v1.RequestIdR\trequestId\x12\x16\n" +
+	"\x06folder\x18x \x01(\tR\x06folder\"}\n" +
 	"\x15DeleteSnapshotRequest\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x122\n" +
@@ -9861,13 +10198,14 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\aremoved\x18\x8e\x02 \x01(\bR\aremoved\"]\n" +
 	"\x15ListSnapshotsResponse\x120\n" +
 	"\tsnapshots\x18\x01 \x03(\v2\x12.varve.v1.SnapshotR\tsnapshots\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\tR\x04next\"\xa7\x01\n" +
+	"\x04next\x18\x02 \x01(\tR\x04next\"\xbf\x01\n" +
 	"\bSnapshot\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12&\n" +
 	"\x0fcreated_unix_ms\x18\x03 \x01(\x03R\rcreatedUnixMs\x12*\n" +
 	"\x11committed_unix_ms\x18\x04 \x01(\x03R\x0fcommittedUnixMs\x12\x19\n" +
-	"\aremoved\x18\x8e\x02 \x01(\bR\aremoved\"z\n" +
+	"\aremoved\x18\x8e\x02 \x01(\bR\aremoved\x12\x16\n" +
+	"\x06folder\x18x \x01(\tR\x06folder\"z\n" +
 	"\n" +
 	"LogRequest\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x10\n" +
@@ -9877,7 +10215,7 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\x05limit\x18\x05 \x01(\rR\x05limit\"O\n" +
 	"\vLogResponse\x12,\n" +
 	"\aentries\x18\x01 \x03(\v2\x12.varve.v1.LogEntryR\aentries\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\x04R\x04next\"\xd9\x01\n" +
+	"\x04next\x18\x02 \x01(\x04R\x04next\"\xb0\x02\n" +
 	"\bLogEntry\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x12\x16\n" +
@@ -9886,7 +10224,14 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\achanges\x18\x05 \x01(\x04R\achanges\x12\x16\n" +
 	"\x06action\x18\x06 \x01(\tR\x06action\x12\x18\n" +
 	"\aexpired\x18\a \x01(\bR\aexpired\x12\x1c\n" +
-	"\tcommitter\x18\f \x01(\tR\tcommitter\"\xbd\x01\n" +
+	"\tcommitter\x18\f \x01(\tR\tcommitter\x12\x18\n" +
+	"\athinned\x18x \x01(\bR\athinned\x12\x17\n" +
+	"\akept_in\x18y \x01(\x04R\x06keptIn\x12\"\n" +
+	"\x04kept\x18z \x01(\v2\x0e.varve.v1.KeptR\x04kept\"Z\n" +
+	"\x04Kept\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
+	"\x05daily\x18\x02 \x01(\bR\x05daily\x12\"\n" +
+	"\runtil_unix_ms\x18\x03 \x01(\x03R\vuntilUnixMs\"\xbd\x01\n" +
 	"\vDiffRequest\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x19\n" +
 	"\bfrom_ref\x18\x02 \x01(\tR\afromRef\x12\x15\n" +
@@ -9954,16 +10299,20 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x03 \x01(\v2\x13.varve.v1.RequestIdR\trequestId\x12\x1c\n" +
 	"\tbranch_id\x18\xc9\x04 \x01(\x04R\bbranchId\"\x1a\n" +
-	"\x18AbortTransactionResponse\"\x87\x01\n" +
+	"\x18AbortTransactionResponse\"\xc5\x01\n" +
 	"\x17ListTransactionsRequest\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x1a\n" +
 	"\bbranches\x18\x02 \x01(\bR\bbranches\x12#\n" +
 	"\n" +
-	"ended_from\x18\xd8\x04 \x01(\tH\x00R\tendedFrom\x88\x01\x01B\r\n" +
-	"\v_ended_from\"\x85\x01\n" +
+	"ended_from\x18\xd8\x04 \x01(\tH\x00R\tendedFrom\x88\x01\x01\x12\x12\n" +
+	"\x04from\x18x \x01(\x04R\x04from\x12\x16\n" +
+	"\x06author\x18y \x01(\tR\x06author\x12\x10\n" +
+	"\x03ref\x18z \x01(\tR\x03refB\r\n" +
+	"\v_ended_from\"\x99\x01\n" +
 	"\x18ListTransactionsResponse\x129\n" +
 	"\ftransactions\x18\x01 \x03(\v2\x15.varve.v1.TransactionR\ftransactions\x12.\n" +
-	"\x05ended\x18\xd8\x04 \x01(\v2\x17.varve.v1.EndedBranchesR\x05ended\"\xa3\x02\n" +
+	"\x05ended\x18\xd8\x04 \x01(\v2\x17.varve.v1.EndedBranchesR\x05ended\x12\x12\n" +
+	"\x04next\x18x \x01(\x04R\x04next\"\xa3\x02\n" +
 	"\vTransaction\x12\x10\n" +
 	"\x03ref\x18\x01 \x01(\tR\x03ref\x12\x12\n" +
 	"\x04base\x18\x02 \x01(\x04R\x04base\x12\x14\n" +
@@ -10089,7 +10438,7 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\rStagedVersion\x12(\n" +
 	"\x05entry\x18\x01 \x01(\v2\x12.varve.v1.LogEntryR\x05entry\x12\x12\n" +
 	"\x04next\x18\x04 \x01(\tR\x04next\x12&\n" +
-	"\x04gaps\x18\x06 \x03(\v2\x12.varve.v1.RecoveryR\x04gaps\"\xfa\x04\n" +
+	"\x04gaps\x18\x06 \x03(\v2\x12.varve.v1.RecoveryR\x04gaps\"\xa6\x05\n" +
 	"\rImportRequest\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x122\n" +
 	"\n" +
@@ -10104,7 +10453,8 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\tdeletions\x18\xa2\x02 \x01(\v2\x13.varve.v1.DeletionsH\x00R\tdeletions\x12+\n" +
 	"\x04lost\x18\xa3\x02 \x01(\v2\x14.varve.v1.ImportLostH\x00R\x04lost\x12A\n" +
 	"\x0eended_branches\x18\xd8\x04 \x01(\v2\x17.varve.v1.EndedBranchesH\x00R\rendedBranches\x122\n" +
-	"\tused_keys\x18\x80\x05 \x01(\v2\x12.varve.v1.UsedKeysH\x00R\busedKeysB\x06\n" +
+	"\tused_keys\x18\x80\x05 \x01(\v2\x12.varve.v1.UsedKeysH\x00R\busedKeys\x12*\n" +
+	"\x04kept\x18x \x01(\v2\x14.varve.v1.ImportKeptH\x00R\x04keptB\x06\n" +
 	"\x04step\"C\n" +
 	"\x0eImportVersions\x121\n" +
 	"\bversions\x18\x01 \x03(\v2\x15.varve.v1.FeedVersionR\bversions\"<\n" +
@@ -10122,7 +10472,10 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\vtransaction\x18\x01 \x01(\tR\vtransaction\x12'\n" +
 	"\x06blocks\x18\x02 \x03(\v2\x0f.varve.v1.BlockR\x06blocks\"C\n" +
 	"\x0fImportSnapshots\x120\n" +
-	"\tsnapshots\x18\x01 \x03(\v2\x12.varve.v1.SnapshotR\tsnapshots\"\x8c\x01\n" +
+	"\tsnapshots\x18\x01 \x03(\v2\x12.varve.v1.SnapshotR\tsnapshots\"4\n" +
+	"\n" +
+	"ImportKept\x12&\n" +
+	"\x06listed\x18\x01 \x03(\v2\x0e.varve.v1.KeptR\x06listed\"\x8c\x01\n" +
 	"\fImportFinish\x12\x12\n" +
 	"\x04head\x18\x01 \x01(\x04R\x04head\x12\x1d\n" +
 	"\n" +
@@ -10215,7 +10568,7 @@ func file_varvepb_varve_proto_rawDescGZIP() []byte {
 }
 
 var file_varvepb_varve_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_varvepb_varve_proto_msgTypes = make([]protoimpl.MessageInfo, 129)
+var file_varvepb_varve_proto_msgTypes = make([]protoimpl.MessageInfo, 132)
 var file_varvepb_varve_proto_goTypes = []any{
 	(Right)(0),                       // 0: varve.v1.Right
 	(EndedBranch_Role)(0),            // 1: varve.v1.EndedBranch.Role
@@ -10246,303 +10599,310 @@ var file_varvepb_varve_proto_goTypes = []any{
 	(*RepairProgress)(nil),           // 26: varve.v1.RepairProgress
 	(*Backlog)(nil),                  // 27: varve.v1.Backlog
 	(*HotNamespace)(nil),             // 28: varve.v1.HotNamespace
-	(*Home)(nil),                     // 29: varve.v1.Home
-	(*Problem)(nil),                  // 30: varve.v1.Problem
-	(*Node)(nil),                     // 31: varve.v1.Node
-	(*ListNodesRequest)(nil),         // 32: varve.v1.ListNodesRequest
-	(*ListNodesResponse)(nil),        // 33: varve.v1.ListNodesResponse
-	(*DrainNodeRequest)(nil),         // 34: varve.v1.DrainNodeRequest
-	(*GetDrainRequest)(nil),          // 35: varve.v1.GetDrainRequest
-	(*Drain)(nil),                    // 36: varve.v1.Drain
-	(*RemoveNodeRequest)(nil),        // 37: varve.v1.RemoveNodeRequest
-	(*NodeToRemove)(nil),             // 38: varve.v1.NodeToRemove
-	(*RemoveNodeResponse)(nil),       // 39: varve.v1.RemoveNodeResponse
-	(*Recovery)(nil),                 // 40: varve.v1.Recovery
-	(*RecoverNamespaceRequest)(nil),  // 41: varve.v1.RecoverNamespaceRequest
-	(*RecoverNamespaceResponse)(nil), // 42: varve.v1.RecoverNamespaceResponse
-	(*RecoverRootRequest)(nil),       // 43: varve.v1.RecoverRootRequest
-	(*RecoverRootResponse)(nil),      // 44: varve.v1.RecoverRootResponse
-	(*OkToStopRequest)(nil),          // 45: varve.v1.OkToStopRequest
-	(*OkToStopResponse)(nil),         // 46: varve.v1.OkToStopResponse
-	(*Scheme)(nil),                   // 47: varve.v1.Scheme
-	(*Settings)(nil),                 // 48: varve.v1.Settings
-	(*Namespace)(nil),                // 49: varve.v1.Namespace
-	(*CreateNamespaceRequest)(nil),   // 50: varve.v1.CreateNamespaceRequest
-	(*GetNamespaceRequest)(nil),      // 51: varve.v1.GetNamespaceRequest
-	(*ListNamespacesRequest)(nil),    // 52: varve.v1.ListNamespacesRequest
-	(*ListNamespacesResponse)(nil),   // 53: varve.v1.ListNamespacesResponse
-	(*UpdateNamespaceRequest)(nil),   // 54: varve.v1.UpdateNamespaceRequest
-	(*DeleteNamespaceRequest)(nil),   // 55: varve.v1.DeleteNamespaceRequest
-	(*DeleteNamespaceResponse)(nil),  // 56: varve.v1.DeleteNamespaceResponse
-	(*Change)(nil),                   // 57: varve.v1.Change
-	(*Seen)(nil),                     // 58: varve.v1.Seen
-	(*Put)(nil),                      // 59: varve.v1.Put
-	(*Delete)(nil),                   // 60: varve.v1.Delete
-	(*Copy)(nil),                     // 61: varve.v1.Copy
-	(*Restore)(nil),                  // 62: varve.v1.Restore
-	(*CommitOptions)(nil),            // 63: varve.v1.CommitOptions
-	(*CommitRequest)(nil),            // 64: varve.v1.CommitRequest
-	(*PublishPart)(nil),              // 65: varve.v1.PublishPart
-	(*SettleRequest)(nil),            // 66: varve.v1.SettleRequest
-	(*StatRequest)(nil),              // 67: varve.v1.StatRequest
-	(*StatResponse)(nil),             // 68: varve.v1.StatResponse
-	(*File)(nil),                     // 69: varve.v1.File
-	(*Block)(nil),                    // 70: varve.v1.Block
-	(*ListRequest)(nil),              // 71: varve.v1.ListRequest
-	(*ListResponse)(nil),             // 72: varve.v1.ListResponse
-	(*ReadFilesRequest)(nil),         // 73: varve.v1.ReadFilesRequest
-	(*ReadFilesResponse)(nil),        // 74: varve.v1.ReadFilesResponse
-	(*Content)(nil),                  // 75: varve.v1.Content
-	(*CreateSnapshotRequest)(nil),    // 76: varve.v1.CreateSnapshotRequest
-	(*DeleteSnapshotRequest)(nil),    // 77: varve.v1.DeleteSnapshotRequest
-	(*ListSnapshotsRequest)(nil),     // 78: varve.v1.ListSnapshotsRequest
-	(*ListSnapshotsResponse)(nil),    // 79: varve.v1.ListSnapshotsResponse
-	(*Snapshot)(nil),                 // 80: varve.v1.Snapshot
-	(*LogRequest)(nil),               // 81: varve.v1.LogRequest
-	(*LogResponse)(nil),              // 82: varve.v1.LogResponse
-	(*LogEntry)(nil),                 // 83: varve.v1.LogEntry
-	(*DiffRequest)(nil),              // 84: varve.v1.DiffRequest
-	(*DiffResponse)(nil),             // 85: varve.v1.DiffResponse
-	(*Contested)(nil),                // 86: varve.v1.Contested
-	(*Difference)(nil),               // 87: varve.v1.Difference
-	(*FindBlocksRequest)(nil),        // 88: varve.v1.FindBlocksRequest
-	(*FindBlocksResponse)(nil),       // 89: varve.v1.FindBlocksResponse
-	(*BeginTransactionRequest)(nil),  // 90: varve.v1.BeginTransactionRequest
-	(*CommitTransactionRequest)(nil), // 91: varve.v1.CommitTransactionRequest
-	(*TransactionRequest)(nil),       // 92: varve.v1.TransactionRequest
-	(*AbortTransactionResponse)(nil), // 93: varve.v1.AbortTransactionResponse
-	(*ListTransactionsRequest)(nil),  // 94: varve.v1.ListTransactionsRequest
-	(*ListTransactionsResponse)(nil), // 95: varve.v1.ListTransactionsResponse
-	(*Transaction)(nil),              // 96: varve.v1.Transaction
-	(*AuditRequest)(nil),             // 97: varve.v1.AuditRequest
-	(*AuditResponse)(nil),            // 98: varve.v1.AuditResponse
-	(*FeedRequest)(nil),              // 99: varve.v1.FeedRequest
-	(*FeedResponse)(nil),             // 100: varve.v1.FeedResponse
-	(*FeedKeysRequest)(nil),          // 101: varve.v1.FeedKeysRequest
-	(*UsedKeys)(nil),                 // 102: varve.v1.UsedKeys
-	(*UsedKey)(nil),                  // 103: varve.v1.UsedKey
-	(*KeysPlace)(nil),                // 104: varve.v1.KeysPlace
-	(*EndedBranches)(nil),            // 105: varve.v1.EndedBranches
-	(*EndedBranch)(nil),              // 106: varve.v1.EndedBranch
-	(*Deletions)(nil),                // 107: varve.v1.Deletions
-	(*Deletion)(nil),                 // 108: varve.v1.Deletion
-	(*FeedVersion)(nil),              // 109: varve.v1.FeedVersion
-	(*FeedChange)(nil),               // 110: varve.v1.FeedChange
-	(*MergeRules)(nil),               // 111: varve.v1.MergeRules
-	(*Mirror)(nil),                   // 112: varve.v1.Mirror
-	(*StagedVersion)(nil),            // 113: varve.v1.StagedVersion
-	(*ImportRequest)(nil),            // 114: varve.v1.ImportRequest
-	(*ImportVersions)(nil),           // 115: varve.v1.ImportVersions
-	(*ImportBegin)(nil),              // 116: varve.v1.ImportBegin
-	(*ImportPart)(nil),               // 117: varve.v1.ImportPart
-	(*ImportLost)(nil),               // 118: varve.v1.ImportLost
-	(*ImportSnapshots)(nil),          // 119: varve.v1.ImportSnapshots
-	(*ImportFinish)(nil),             // 120: varve.v1.ImportFinish
-	(*GetUpgradeRequest)(nil),        // 121: varve.v1.GetUpgradeRequest
-	(*FinishUpgradeRequest)(nil),     // 122: varve.v1.FinishUpgradeRequest
-	(*Upgrade)(nil),                  // 123: varve.v1.Upgrade
-	(*LeftBehind)(nil),               // 124: varve.v1.LeftBehind
-	(*NodeBuild)(nil),                // 125: varve.v1.NodeBuild
-	nil,                              // 126: varve.v1.StatusResponse.BuildsEntry
-	nil,                              // 127: varve.v1.StatusResponse.RefusalsPerSecondEntry
-	nil,                              // 128: varve.v1.Put.MetadataEntry
-	nil,                              // 129: varve.v1.Put.S3HeadersEntry
-	nil,                              // 130: varve.v1.File.MetadataEntry
-	nil,                              // 131: varve.v1.File.S3HeadersEntry
+	(*OpenTransactions)(nil),         // 29: varve.v1.OpenTransactions
+	(*Home)(nil),                     // 30: varve.v1.Home
+	(*Problem)(nil),                  // 31: varve.v1.Problem
+	(*Node)(nil),                     // 32: varve.v1.Node
+	(*ListNodesRequest)(nil),         // 33: varve.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),        // 34: varve.v1.ListNodesResponse
+	(*DrainNodeRequest)(nil),         // 35: varve.v1.DrainNodeRequest
+	(*GetDrainRequest)(nil),          // 36: varve.v1.GetDrainRequest
+	(*Drain)(nil),                    // 37: varve.v1.Drain
+	(*RemoveNodeRequest)(nil),        // 38: varve.v1.RemoveNodeRequest
+	(*NodeToRemove)(nil),             // 39: varve.v1.NodeToRemove
+	(*RemoveNodeResponse)(nil),       // 40: varve.v1.RemoveNodeResponse
+	(*Recovery)(nil),                 // 41: varve.v1.Recovery
+	(*RecoverNamespaceRequest)(nil),  // 42: varve.v1.RecoverNamespaceRequest
+	(*RecoverNamespaceResponse)(nil), // 43: varve.v1.RecoverNamespaceResponse
+	(*RecoverRootRequest)(nil),       // 44: varve.v1.RecoverRootRequest
+	(*RecoverRootResponse)(nil),      // 45: varve.v1.RecoverRootResponse
+	(*OkToStopRequest)(nil),          // 46: varve.v1.OkToStopRequest
+	(*OkToStopResponse)(nil),         // 47: varve.v1.OkToStopResponse
+	(*Scheme)(nil),                   // 48: varve.v1.Scheme
+	(*Settings)(nil),                 // 49: varve.v1.Settings
+	(*Namespace)(nil),                // 50: varve.v1.Namespace
+	(*CreateNamespaceRequest)(nil),   // 51: varve.v1.CreateNamespaceRequest
+	(*GetNamespaceRequest)(nil),      // 52: varve.v1.GetNamespaceRequest
+	(*ListNamespacesRequest)(nil),    // 53: varve.v1.ListNamespacesRequest
+	(*ListNamespacesResponse)(nil),   // 54: varve.v1.ListNamespacesResponse
+	(*UpdateNamespaceRequest)(nil),   // 55: varve.v1.UpdateNamespaceRequest
+	(*DeleteNamespaceRequest)(nil),   // 56: varve.v1.DeleteNamespaceRequest
+	(*DeleteNamespaceResponse)(nil),  // 57: varve.v1.DeleteNamespaceResponse
+	(*Change)(nil),                   // 58: varve.v1.Change
+	(*Seen)(nil),                     // 59: varve.v1.Seen
+	(*Put)(nil),                      // 60: varve.v1.Put
+	(*Delete)(nil),                   // 61: varve.v1.Delete
+	(*Copy)(nil),                     // 62: varve.v1.Copy
+	(*Restore)(nil),                  // 63: varve.v1.Restore
+	(*CommitOptions)(nil),            // 64: varve.v1.CommitOptions
+	(*CommitRequest)(nil),            // 65: varve.v1.CommitRequest
+	(*PublishPart)(nil),              // 66: varve.v1.PublishPart
+	(*SettleRequest)(nil),            // 67: varve.v1.SettleRequest
+	(*StatRequest)(nil),              // 68: varve.v1.StatRequest
+	(*StatResponse)(nil),             // 69: varve.v1.StatResponse
+	(*File)(nil),                     // 70: varve.v1.File
+	(*Block)(nil),                    // 71: varve.v1.Block
+	(*ListRequest)(nil),              // 72: varve.v1.ListRequest
+	(*ListResponse)(nil),             // 73: varve.v1.ListResponse
+	(*ReadFilesRequest)(nil),         // 74: varve.v1.ReadFilesRequest
+	(*ReadFilesResponse)(nil),        // 75: varve.v1.ReadFilesResponse
+	(*Content)(nil),                  // 76: varve.v1.Content
+	(*CreateSnapshotRequest)(nil),    // 77: varve.v1.CreateSnapshotRequest
+	(*DeleteSnapshotRequest)(nil),    // 78: varve.v1.DeleteSnapshotRequest
+	(*ListSnapshotsRequest)(nil),     // 79: varve.v1.ListSnapshotsRequest
+	(*ListSnapshotsResponse)(nil),    // 80: varve.v1.ListSnapshotsResponse
+	(*Snapshot)(nil),                 // 81: varve.v1.Snapshot
+	(*LogRequest)(nil),               // 82: varve.v1.LogRequest
+	(*LogResponse)(nil),              // 83: varve.v1.LogResponse
+	(*LogEntry)(nil),                 // 84: varve.v1.LogEntry
+	(*Kept)(nil),                     // 85: varve.v1.Kept
+	(*DiffRequest)(nil),              // 86: varve.v1.DiffRequest
+	(*DiffResponse)(nil),             // 87: varve.v1.DiffResponse
+	(*Contested)(nil),                // 88: varve.v1.Contested
+	(*Difference)(nil),               // 89: varve.v1.Difference
+	(*FindBlocksRequest)(nil),        // 90: varve.v1.FindBlocksRequest
+	(*FindBlocksResponse)(nil),       // 91: varve.v1.FindBlocksResponse
+	(*BeginTransactionRequest)(nil),  // 92: varve.v1.BeginTransactionRequest
+	(*CommitTransactionRequest)(nil), // 93: varve.v1.CommitTransactionRequest
+	(*TransactionRequest)(nil),       // 94: varve.v1.TransactionRequest
+	(*AbortTransactionResponse)(nil), // 95: varve.v1.AbortTransactionResponse
+	(*ListTransactionsRequest)(nil),  // 96: varve.v1.ListTransactionsRequest
+	(*ListTransactionsResponse)(nil), // 97: varve.v1.ListTransactionsResponse
+	(*Transaction)(nil),              // 98: varve.v1.Transaction
+	(*AuditRequest)(nil),             // 99: varve.v1.AuditRequest
+	(*AuditResponse)(nil),            // 100: varve.v1.AuditResponse
+	(*FeedRequest)(nil),              // 101: varve.v1.FeedRequest
+	(*FeedResponse)(nil),             // 102: varve.v1.FeedResponse
+	(*FeedKeysRequest)(nil),          // 103: varve.v1.FeedKeysRequest
+	(*UsedKeys)(nil),                 // 104: varve.v1.UsedKeys
+	(*UsedKey)(nil),                  // 105: varve.v1.UsedKey
+	(*KeysPlace)(nil),                // 106: varve.v1.KeysPlace
+	(*EndedBranches)(nil),            // 107: varve.v1.EndedBranches
+	(*EndedBranch)(nil),              // 108: varve.v1.EndedBranch
+	(*Deletions)(nil),                // 109: varve.v1.Deletions
+	(*Deletion)(nil),                 // 110: varve.v1.Deletion
+	(*FeedVersion)(nil),              // 111: varve.v1.FeedVersion
+	(*FeedChange)(nil),               // 112: varve.v1.FeedChange
+	(*MergeRules)(nil),               // 113: varve.v1.MergeRules
+	(*Mirror)(nil),                   // 114: varve.v1.Mirror
+	(*StagedVersion)(nil),            // 115: varve.v1.StagedVersion
+	(*ImportRequest)(nil),            // 116: varve.v1.ImportRequest
+	(*ImportVersions)(nil),           // 117: varve.v1.ImportVersions
+	(*ImportBegin)(nil),              // 118: varve.v1.ImportBegin
+	(*ImportPart)(nil),               // 119: varve.v1.ImportPart
+	(*ImportLost)(nil),               // 120: varve.v1.ImportLost
+	(*ImportSnapshots)(nil),          // 121: varve.v1.ImportSnapshots
+	(*ImportKept)(nil),               // 122: varve.v1.ImportKept
+	(*ImportFinish)(nil),             // 123: varve.v1.ImportFinish
+	(*GetUpgradeRequest)(nil),        // 124: varve.v1.GetUpgradeRequest
+	(*FinishUpgradeRequest)(nil),     // 125: varve.v1.FinishUpgradeRequest
+	(*Upgrade)(nil),                  // 126: varve.v1.Upgrade
+	(*LeftBehind)(nil),               // 127: varve.v1.LeftBehind
+	(*NodeBuild)(nil),                // 128: varve.v1.NodeBuild
+	nil,                              // 129: varve.v1.StatusResponse.BuildsEntry
+	nil,                              // 130: varve.v1.StatusResponse.RefusalsPerSecondEntry
+	nil,                              // 131: varve.v1.Put.MetadataEntry
+	nil,                              // 132: varve.v1.Put.S3HeadersEntry
+	nil,                              // 133: varve.v1.File.MetadataEntry
+	nil,                              // 134: varve.v1.File.S3HeadersEntry
 }
 var file_varvepb_varve_proto_depIdxs = []int32{
 	4,   // 0: varve.v1.Failure.error:type_name -> varve.v1.Error
 	5,   // 1: varve.v1.Error.paths:type_name -> varve.v1.PathVersion
 	12,  // 2: varve.v1.ListLostResponse.files:type_name -> varve.v1.LostFile
-	70,  // 3: varve.v1.LostFile.blocks:type_name -> varve.v1.Block
+	71,  // 3: varve.v1.LostFile.blocks:type_name -> varve.v1.Block
 	0,   // 4: varve.v1.Grant.right:type_name -> varve.v1.Right
 	13,  // 5: varve.v1.Key.grants:type_name -> varve.v1.Grant
 	13,  // 6: varve.v1.CreateKeyRequest.grants:type_name -> varve.v1.Grant
 	13,  // 7: varve.v1.UpdateKeyRequest.grants:type_name -> varve.v1.Grant
 	14,  // 8: varve.v1.ListKeysResponse.keys:type_name -> varve.v1.Key
-	30,  // 9: varve.v1.StatusResponse.problems:type_name -> varve.v1.Problem
-	31,  // 10: varve.v1.StatusResponse.nodes:type_name -> varve.v1.Node
-	29,  // 11: varve.v1.StatusResponse.homes:type_name -> varve.v1.Home
+	31,  // 9: varve.v1.StatusResponse.problems:type_name -> varve.v1.Problem
+	32,  // 10: varve.v1.StatusResponse.nodes:type_name -> varve.v1.Node
+	30,  // 11: varve.v1.StatusResponse.homes:type_name -> varve.v1.Home
 	24,  // 12: varve.v1.StatusResponse.zones:type_name -> varve.v1.Zone
-	126, // 13: varve.v1.StatusResponse.builds:type_name -> varve.v1.StatusResponse.BuildsEntry
+	129, // 13: varve.v1.StatusResponse.builds:type_name -> varve.v1.StatusResponse.BuildsEntry
 	25,  // 14: varve.v1.StatusResponse.weakest_pack:type_name -> varve.v1.Margin
 	25,  // 15: varve.v1.StatusResponse.weakest_group:type_name -> varve.v1.Margin
 	26,  // 16: varve.v1.StatusResponse.repair:type_name -> varve.v1.RepairProgress
 	27,  // 17: varve.v1.StatusResponse.backlog:type_name -> varve.v1.Backlog
 	28,  // 18: varve.v1.StatusResponse.hot:type_name -> varve.v1.HotNamespace
-	127, // 19: varve.v1.StatusResponse.refusals_per_second:type_name -> varve.v1.StatusResponse.RefusalsPerSecondEntry
-	31,  // 20: varve.v1.ListNodesResponse.nodes:type_name -> varve.v1.Node
-	38,  // 21: varve.v1.RemoveNodeRequest.nodes:type_name -> varve.v1.NodeToRemove
-	40,  // 22: varve.v1.RecoverNamespaceResponse.recovery:type_name -> varve.v1.Recovery
-	47,  // 23: varve.v1.Settings.copies:type_name -> varve.v1.Scheme
-	47,  // 24: varve.v1.Settings.stripe:type_name -> varve.v1.Scheme
-	48,  // 25: varve.v1.Namespace.settings:type_name -> varve.v1.Settings
-	40,  // 26: varve.v1.Namespace.recoveries:type_name -> varve.v1.Recovery
-	112, // 27: varve.v1.Namespace.mirror:type_name -> varve.v1.Mirror
-	48,  // 28: varve.v1.CreateNamespaceRequest.settings:type_name -> varve.v1.Settings
-	49,  // 29: varve.v1.ListNamespacesResponse.namespaces:type_name -> varve.v1.Namespace
-	48,  // 30: varve.v1.UpdateNamespaceRequest.settings:type_name -> varve.v1.Settings
-	6,   // 31: varve.v1.UpdateNamespaceRequest.request_id:type_name -> varve.v1.RequestId
-	48,  // 32: varve.v1.UpdateNamespaceRequest.if_retention:type_name -> varve.v1.Settings
-	59,  // 33: varve.v1.Change.put:type_name -> varve.v1.Put
-	60,  // 34: varve.v1.Change.delete:type_name -> varve.v1.Delete
-	61,  // 35: varve.v1.Change.copy:type_name -> varve.v1.Copy
-	62,  // 36: varve.v1.Change.restore:type_name -> varve.v1.Restore
-	58,  // 37: varve.v1.Change.if_seen:type_name -> varve.v1.Seen
-	128, // 38: varve.v1.Put.metadata:type_name -> varve.v1.Put.MetadataEntry
-	129, // 39: varve.v1.Put.s3_headers:type_name -> varve.v1.Put.S3HeadersEntry
-	6,   // 40: varve.v1.CommitOptions.request_id:type_name -> varve.v1.RequestId
-	57,  // 41: varve.v1.CommitRequest.changes:type_name -> varve.v1.Change
-	63,  // 42: varve.v1.CommitRequest.options:type_name -> varve.v1.CommitOptions
-	57,  // 43: varve.v1.PublishPart.change:type_name -> varve.v1.Change
-	63,  // 44: varve.v1.PublishPart.commit:type_name -> varve.v1.CommitOptions
-	70,  // 45: varve.v1.PublishPart.known:type_name -> varve.v1.Block
-	6,   // 46: varve.v1.SettleRequest.request_id:type_name -> varve.v1.RequestId
-	69,  // 47: varve.v1.StatResponse.file:type_name -> varve.v1.File
-	70,  // 48: varve.v1.StatResponse.blocks:type_name -> varve.v1.Block
-	130, // 49: varve.v1.File.metadata:type_name -> varve.v1.File.MetadataEntry
-	70,  // 50: varve.v1.File.blocks:type_name -> varve.v1.Block
-	131, // 51: varve.v1.File.s3_headers:type_name -> varve.v1.File.S3HeadersEntry
-	69,  // 52: varve.v1.ListResponse.files:type_name -> varve.v1.File
-	75,  // 53: varve.v1.ReadFilesResponse.contents:type_name -> varve.v1.Content
-	69,  // 54: varve.v1.Content.file:type_name -> varve.v1.File
-	4,   // 55: varve.v1.Content.error:type_name -> varve.v1.Error
-	6,   // 56: varve.v1.CreateSnapshotRequest.request_id:type_name -> varve.v1.RequestId
-	6,   // 57: varve.v1.DeleteSnapshotRequest.request_id:type_name -> varve.v1.RequestId
-	80,  // 58: varve.v1.ListSnapshotsResponse.snapshots:type_name -> varve.v1.Snapshot
-	83,  // 59: varve.v1.LogResponse.entries:type_name -> varve.v1.LogEntry
-	87,  // 60: varve.v1.DiffResponse.differences:type_name -> varve.v1.Difference
-	86,  // 61: varve.v1.DiffResponse.contested:type_name -> varve.v1.Contested
-	70,  // 62: varve.v1.FindBlocksRequest.blocks:type_name -> varve.v1.Block
-	6,   // 63: varve.v1.BeginTransactionRequest.request_id:type_name -> varve.v1.RequestId
-	63,  // 64: varve.v1.CommitTransactionRequest.options:type_name -> varve.v1.CommitOptions
-	6,   // 65: varve.v1.TransactionRequest.request_id:type_name -> varve.v1.RequestId
-	96,  // 66: varve.v1.ListTransactionsResponse.transactions:type_name -> varve.v1.Transaction
-	105, // 67: varve.v1.ListTransactionsResponse.ended:type_name -> varve.v1.EndedBranches
-	109, // 68: varve.v1.FeedResponse.versions:type_name -> varve.v1.FeedVersion
-	107, // 69: varve.v1.FeedResponse.deletions:type_name -> varve.v1.Deletions
-	104, // 70: varve.v1.FeedKeysRequest.from:type_name -> varve.v1.KeysPlace
-	103, // 71: varve.v1.UsedKeys.listed:type_name -> varve.v1.UsedKey
-	104, // 72: varve.v1.UsedKeys.next:type_name -> varve.v1.KeysPlace
-	106, // 73: varve.v1.EndedBranches.listed:type_name -> varve.v1.EndedBranch
-	1,   // 74: varve.v1.EndedBranch.role:type_name -> varve.v1.EndedBranch.Role
-	108, // 75: varve.v1.Deletions.listed:type_name -> varve.v1.Deletion
-	2,   // 76: varve.v1.Deletion.scope:type_name -> varve.v1.Deletion.Scope
-	83,  // 77: varve.v1.FeedVersion.entry:type_name -> varve.v1.LogEntry
-	110, // 78: varve.v1.FeedVersion.changes:type_name -> varve.v1.FeedChange
-	40,  // 79: varve.v1.FeedVersion.gaps:type_name -> varve.v1.Recovery
-	69,  // 80: varve.v1.FeedChange.file:type_name -> varve.v1.File
-	111, // 81: varve.v1.FeedChange.merge:type_name -> varve.v1.MergeRules
-	113, // 82: varve.v1.Mirror.staged:type_name -> varve.v1.StagedVersion
-	83,  // 83: varve.v1.StagedVersion.entry:type_name -> varve.v1.LogEntry
-	40,  // 84: varve.v1.StagedVersion.gaps:type_name -> varve.v1.Recovery
-	6,   // 85: varve.v1.ImportRequest.request_id:type_name -> varve.v1.RequestId
-	115, // 86: varve.v1.ImportRequest.versions:type_name -> varve.v1.ImportVersions
-	116, // 87: varve.v1.ImportRequest.begin:type_name -> varve.v1.ImportBegin
-	117, // 88: varve.v1.ImportRequest.part:type_name -> varve.v1.ImportPart
-	119, // 89: varve.v1.ImportRequest.snapshots:type_name -> varve.v1.ImportSnapshots
-	120, // 90: varve.v1.ImportRequest.finish:type_name -> varve.v1.ImportFinish
-	107, // 91: varve.v1.ImportRequest.deletions:type_name -> varve.v1.Deletions
-	118, // 92: varve.v1.ImportRequest.lost:type_name -> varve.v1.ImportLost
-	105, // 93: varve.v1.ImportRequest.ended_branches:type_name -> varve.v1.EndedBranches
-	102, // 94: varve.v1.ImportRequest.used_keys:type_name -> varve.v1.UsedKeys
-	109, // 95: varve.v1.ImportVersions.versions:type_name -> varve.v1.FeedVersion
-	96,  // 96: varve.v1.ImportBegin.branch:type_name -> varve.v1.Transaction
-	109, // 97: varve.v1.ImportPart.part:type_name -> varve.v1.FeedVersion
-	70,  // 98: varve.v1.ImportLost.blocks:type_name -> varve.v1.Block
-	80,  // 99: varve.v1.ImportSnapshots.snapshots:type_name -> varve.v1.Snapshot
-	48,  // 100: varve.v1.ImportFinish.settings:type_name -> varve.v1.Settings
-	125, // 101: varve.v1.Upgrade.nodes:type_name -> varve.v1.NodeBuild
-	124, // 102: varve.v1.Upgrade.left:type_name -> varve.v1.LeftBehind
-	8,   // 103: varve.v1.Varve.Init:input_type -> varve.v1.InitRequest
-	22,  // 104: varve.v1.Varve.Status:input_type -> varve.v1.StatusRequest
-	32,  // 105: varve.v1.Varve.ListNodes:input_type -> varve.v1.ListNodesRequest
-	34,  // 106: varve.v1.Varve.DrainNode:input_type -> varve.v1.DrainNodeRequest
-	35,  // 107: varve.v1.Varve.GetDrain:input_type -> varve.v1.GetDrainRequest
-	37,  // 108: varve.v1.Varve.RemoveNode:input_type -> varve.v1.RemoveNodeRequest
-	45,  // 109: varve.v1.Varve.OkToStop:input_type -> varve.v1.OkToStopRequest
-	121, // 110: varve.v1.Varve.GetUpgrade:input_type -> varve.v1.GetUpgradeRequest
-	122, // 111: varve.v1.Varve.FinishUpgrade:input_type -> varve.v1.FinishUpgradeRequest
-	41,  // 112: varve.v1.Varve.RecoverNamespace:input_type -> varve.v1.RecoverNamespaceRequest
-	43,  // 113: varve.v1.Varve.RecoverRoot:input_type -> varve.v1.RecoverRootRequest
-	15,  // 114: varve.v1.Varve.CreateKey:input_type -> varve.v1.CreateKeyRequest
-	16,  // 115: varve.v1.Varve.UpdateKey:input_type -> varve.v1.UpdateKeyRequest
-	17,  // 116: varve.v1.Varve.RevokeKey:input_type -> varve.v1.RevokeKeyRequest
-	18,  // 117: varve.v1.Varve.ListKeys:input_type -> varve.v1.ListKeysRequest
-	20,  // 118: varve.v1.Varve.SetPublic:input_type -> varve.v1.SetPublicRequest
-	50,  // 119: varve.v1.Varve.CreateNamespace:input_type -> varve.v1.CreateNamespaceRequest
-	51,  // 120: varve.v1.Varve.GetNamespace:input_type -> varve.v1.GetNamespaceRequest
-	52,  // 121: varve.v1.Varve.ListNamespaces:input_type -> varve.v1.ListNamespacesRequest
-	54,  // 122: varve.v1.Varve.UpdateNamespace:input_type -> varve.v1.UpdateNamespaceRequest
-	55,  // 123: varve.v1.Varve.DeleteNamespace:input_type -> varve.v1.DeleteNamespaceRequest
-	64,  // 124: varve.v1.Varve.Commit:input_type -> varve.v1.CommitRequest
-	66,  // 125: varve.v1.Varve.Settle:input_type -> varve.v1.SettleRequest
-	67,  // 126: varve.v1.Varve.Stat:input_type -> varve.v1.StatRequest
-	71,  // 127: varve.v1.Varve.List:input_type -> varve.v1.ListRequest
-	73,  // 128: varve.v1.Varve.ReadFiles:input_type -> varve.v1.ReadFilesRequest
-	81,  // 129: varve.v1.Varve.Log:input_type -> varve.v1.LogRequest
-	84,  // 130: varve.v1.Varve.Diff:input_type -> varve.v1.DiffRequest
-	88,  // 131: varve.v1.Varve.FindBlocks:input_type -> varve.v1.FindBlocksRequest
-	97,  // 132: varve.v1.Varve.Audit:input_type -> varve.v1.AuditRequest
-	10,  // 133: varve.v1.Varve.ListLost:input_type -> varve.v1.ListLostRequest
-	90,  // 134: varve.v1.Varve.BeginTransaction:input_type -> varve.v1.BeginTransactionRequest
-	91,  // 135: varve.v1.Varve.CommitTransaction:input_type -> varve.v1.CommitTransactionRequest
-	92,  // 136: varve.v1.Varve.AbortTransaction:input_type -> varve.v1.TransactionRequest
-	92,  // 137: varve.v1.Varve.RenewTransaction:input_type -> varve.v1.TransactionRequest
-	94,  // 138: varve.v1.Varve.ListTransactions:input_type -> varve.v1.ListTransactionsRequest
-	76,  // 139: varve.v1.Varve.CreateSnapshot:input_type -> varve.v1.CreateSnapshotRequest
-	77,  // 140: varve.v1.Varve.DeleteSnapshot:input_type -> varve.v1.DeleteSnapshotRequest
-	78,  // 141: varve.v1.Varve.ListSnapshots:input_type -> varve.v1.ListSnapshotsRequest
-	99,  // 142: varve.v1.Varve.Feed:input_type -> varve.v1.FeedRequest
-	101, // 143: varve.v1.Varve.FeedKeys:input_type -> varve.v1.FeedKeysRequest
-	114, // 144: varve.v1.Varve.Import:input_type -> varve.v1.ImportRequest
-	9,   // 145: varve.v1.Varve.Init:output_type -> varve.v1.InitResponse
-	23,  // 146: varve.v1.Varve.Status:output_type -> varve.v1.StatusResponse
-	33,  // 147: varve.v1.Varve.ListNodes:output_type -> varve.v1.ListNodesResponse
-	31,  // 148: varve.v1.Varve.DrainNode:output_type -> varve.v1.Node
-	36,  // 149: varve.v1.Varve.GetDrain:output_type -> varve.v1.Drain
-	39,  // 150: varve.v1.Varve.RemoveNode:output_type -> varve.v1.RemoveNodeResponse
-	46,  // 151: varve.v1.Varve.OkToStop:output_type -> varve.v1.OkToStopResponse
-	123, // 152: varve.v1.Varve.GetUpgrade:output_type -> varve.v1.Upgrade
-	123, // 153: varve.v1.Varve.FinishUpgrade:output_type -> varve.v1.Upgrade
-	42,  // 154: varve.v1.Varve.RecoverNamespace:output_type -> varve.v1.RecoverNamespaceResponse
-	44,  // 155: varve.v1.Varve.RecoverRoot:output_type -> varve.v1.RecoverRootResponse
-	14,  // 156: varve.v1.Varve.CreateKey:output_type -> varve.v1.Key
-	14,  // 157: varve.v1.Varve.UpdateKey:output_type -> varve.v1.Key
-	14,  // 158: varve.v1.Varve.RevokeKey:output_type -> varve.v1.Key
-	19,  // 159: varve.v1.Varve.ListKeys:output_type -> varve.v1.ListKeysResponse
-	21,  // 160: varve.v1.Varve.SetPublic:output_type -> varve.v1.SetPublicResponse
-	49,  // 161: varve.v1.Varve.CreateNamespace:output_type -> varve.v1.Namespace
-	49,  // 162: varve.v1.Varve.GetNamespace:output_type -> varve.v1.Namespace
-	53,  // 163: varve.v1.Varve.ListNamespaces:output_type -> varve.v1.ListNamespacesResponse
-	49,  // 164: varve.v1.Varve.UpdateNamespace:output_type -> varve.v1.Namespace
-	56,  // 165: varve.v1.Varve.DeleteNamespace:output_type -> varve.v1.DeleteNamespaceResponse
-	7,   // 166: varve.v1.Varve.Commit:output_type -> varve.v1.Outcome
-	7,   // 167: varve.v1.Varve.Settle:output_type -> varve.v1.Outcome
-	68,  // 168: varve.v1.Varve.Stat:output_type -> varve.v1.StatResponse
-	72,  // 169: varve.v1.Varve.List:output_type -> varve.v1.ListResponse
-	74,  // 170: varve.v1.Varve.ReadFiles:output_type -> varve.v1.ReadFilesResponse
-	82,  // 171: varve.v1.Varve.Log:output_type -> varve.v1.LogResponse
-	85,  // 172: varve.v1.Varve.Diff:output_type -> varve.v1.DiffResponse
-	89,  // 173: varve.v1.Varve.FindBlocks:output_type -> varve.v1.FindBlocksResponse
-	98,  // 174: varve.v1.Varve.Audit:output_type -> varve.v1.AuditResponse
-	11,  // 175: varve.v1.Varve.ListLost:output_type -> varve.v1.ListLostResponse
-	7,   // 176: varve.v1.Varve.BeginTransaction:output_type -> varve.v1.Outcome
-	7,   // 177: varve.v1.Varve.CommitTransaction:output_type -> varve.v1.Outcome
-	93,  // 178: varve.v1.Varve.AbortTransaction:output_type -> varve.v1.AbortTransactionResponse
-	96,  // 179: varve.v1.Varve.RenewTransaction:output_type -> varve.v1.Transaction
-	95,  // 180: varve.v1.Varve.ListTransactions:output_type -> varve.v1.ListTransactionsResponse
-	7,   // 181: varve.v1.Varve.CreateSnapshot:output_type -> varve.v1.Outcome
-	7,   // 182: varve.v1.Varve.DeleteSnapshot:output_type -> varve.v1.Outcome
-	79,  // 183: varve.v1.Varve.ListSnapshots:output_type -> varve.v1.ListSnapshotsResponse
-	100, // 184: varve.v1.Varve.Feed:output_type -> varve.v1.FeedResponse
-	102, // 185: varve.v1.Varve.FeedKeys:output_type -> varve.v1.UsedKeys
-	7,   // 186: varve.v1.Varve.Import:output_type -> varve.v1.Outcome
-	145, // [145:187] is the sub-list for method output_type
-	103, // [103:145] is the sub-list for method input_type
-	103, // [103:103] is the sub-list for extension type_name
-	103, // [103:103] is the sub-list for extension extendee
-	0,   // [0:103] is the sub-list for field type_name
+	130, // 19: varve.v1.StatusResponse.refusals_per_second:type_name -> varve.v1.StatusResponse.RefusalsPerSecondEntry
+	29,  // 20: varve.v1.StatusResponse.open_transactions:type_name -> varve.v1.OpenTransactions
+	32,  // 21: varve.v1.ListNodesResponse.nodes:type_name -> varve.v1.Node
+	39,  // 22: varve.v1.RemoveNodeRequest.nodes:type_name -> varve.v1.NodeToRemove
+	41,  // 23: varve.v1.RecoverNamespaceResponse.recovery:type_name -> varve.v1.Recovery
+	48,  // 24: varve.v1.Settings.copies:type_name -> varve.v1.Scheme
+	48,  // 25: varve.v1.Settings.stripe:type_name -> varve.v1.Scheme
+	49,  // 26: varve.v1.Namespace.settings:type_name -> varve.v1.Settings
+	41,  // 27: varve.v1.Namespace.recoveries:type_name -> varve.v1.Recovery
+	114, // 28: varve.v1.Namespace.mirror:type_name -> varve.v1.Mirror
+	49,  // 29: varve.v1.CreateNamespaceRequest.settings:type_name -> varve.v1.Settings
+	50,  // 30: varve.v1.ListNamespacesResponse.namespaces:type_name -> varve.v1.Namespace
+	49,  // 31: varve.v1.UpdateNamespaceRequest.settings:type_name -> varve.v1.Settings
+	6,   // 32: varve.v1.UpdateNamespaceRequest.request_id:type_name -> varve.v1.RequestId
+	49,  // 33: varve.v1.UpdateNamespaceRequest.if_retention:type_name -> varve.v1.Settings
+	60,  // 34: varve.v1.Change.put:type_name -> varve.v1.Put
+	61,  // 35: varve.v1.Change.delete:type_name -> varve.v1.Delete
+	62,  // 36: varve.v1.Change.copy:type_name -> varve.v1.Copy
+	63,  // 37: varve.v1.Change.restore:type_name -> varve.v1.Restore
+	59,  // 38: varve.v1.Change.if_seen:type_name -> varve.v1.Seen
+	131, // 39: varve.v1.Put.metadata:type_name -> varve.v1.Put.MetadataEntry
+	132, // 40: varve.v1.Put.s3_headers:type_name -> varve.v1.Put.S3HeadersEntry
+	6,   // 41: varve.v1.CommitOptions.request_id:type_name -> varve.v1.RequestId
+	58,  // 42: varve.v1.CommitRequest.changes:type_name -> varve.v1.Change
+	64,  // 43: varve.v1.CommitRequest.options:type_name -> varve.v1.CommitOptions
+	58,  // 44: varve.v1.PublishPart.change:type_name -> varve.v1.Change
+	64,  // 45: varve.v1.PublishPart.commit:type_name -> varve.v1.CommitOptions
+	71,  // 46: varve.v1.PublishPart.known:type_name -> varve.v1.Block
+	6,   // 47: varve.v1.SettleRequest.request_id:type_name -> varve.v1.RequestId
+	70,  // 48: varve.v1.StatResponse.file:type_name -> varve.v1.File
+	71,  // 49: varve.v1.StatResponse.blocks:type_name -> varve.v1.Block
+	133, // 50: varve.v1.File.metadata:type_name -> varve.v1.File.MetadataEntry
+	71,  // 51: varve.v1.File.blocks:type_name -> varve.v1.Block
+	134, // 52: varve.v1.File.s3_headers:type_name -> varve.v1.File.S3HeadersEntry
+	70,  // 53: varve.v1.ListResponse.files:type_name -> varve.v1.File
+	76,  // 54: varve.v1.ReadFilesResponse.contents:type_name -> varve.v1.Content
+	70,  // 55: varve.v1.Content.file:type_name -> varve.v1.File
+	4,   // 56: varve.v1.Content.error:type_name -> varve.v1.Error
+	6,   // 57: varve.v1.CreateSnapshotRequest.request_id:type_name -> varve.v1.RequestId
+	6,   // 58: varve.v1.DeleteSnapshotRequest.request_id:type_name -> varve.v1.RequestId
+	81,  // 59: varve.v1.ListSnapshotsResponse.snapshots:type_name -> varve.v1.Snapshot
+	84,  // 60: varve.v1.LogResponse.entries:type_name -> varve.v1.LogEntry
+	85,  // 61: varve.v1.LogEntry.kept:type_name -> varve.v1.Kept
+	89,  // 62: varve.v1.DiffResponse.differences:type_name -> varve.v1.Difference
+	88,  // 63: varve.v1.DiffResponse.contested:type_name -> varve.v1.Contested
+	71,  // 64: varve.v1.FindBlocksRequest.blocks:type_name -> varve.v1.Block
+	6,   // 65: varve.v1.BeginTransactionRequest.request_id:type_name -> varve.v1.RequestId
+	64,  // 66: varve.v1.CommitTransactionRequest.options:type_name -> varve.v1.CommitOptions
+	6,   // 67: varve.v1.TransactionRequest.request_id:type_name -> varve.v1.RequestId
+	98,  // 68: varve.v1.ListTransactionsResponse.transactions:type_name -> varve.v1.Transaction
+	107, // 69: varve.v1.ListTransactionsResponse.ended:type_name -> varve.v1.EndedBranches
+	111, // 70: varve.v1.FeedResponse.versions:type_name -> varve.v1.FeedVersion
+	109, // 71: varve.v1.FeedResponse.deletions:type_name -> varve.v1.Deletions
+	106, // 72: varve.v1.FeedKeysRequest.from:type_name -> varve.v1.KeysPlace
+	105, // 73: varve.v1.UsedKeys.listed:type_name -> varve.v1.UsedKey
+	106, // 74: varve.v1.UsedKeys.next:type_name -> varve.v1.KeysPlace
+	108, // 75: varve.v1.EndedBranches.listed:type_name -> varve.v1.EndedBranch
+	1,   // 76: varve.v1.EndedBranch.role:type_name -> varve.v1.EndedBranch.Role
+	110, // 77: varve.v1.Deletions.listed:type_name -> varve.v1.Deletion
+	2,   // 78: varve.v1.Deletion.scope:type_name -> varve.v1.Deletion.Scope
+	84,  // 79: varve.v1.FeedVersion.entry:type_name -> varve.v1.LogEntry
+	112, // 80: varve.v1.FeedVersion.changes:type_name -> varve.v1.FeedChange
+	41,  // 81: varve.v1.FeedVersion.gaps:type_name -> varve.v1.Recovery
+	70,  // 82: varve.v1.FeedChange.file:type_name -> varve.v1.File
+	113, // 83: varve.v1.FeedChange.merge:type_name -> varve.v1.MergeRules
+	115, // 84: varve.v1.Mirror.staged:type_name -> varve.v1.StagedVersion
+	84,  // 85: varve.v1.StagedVersion.entry:type_name -> varve.v1.LogEntry
+	41,  // 86: varve.v1.StagedVersion.gaps:type_name -> varve.v1.Recovery
+	6,   // 87: varve.v1.ImportRequest.request_id:type_name -> varve.v1.RequestId
+	117, // 88: varve.v1.ImportRequest.versions:type_name -> varve.v1.ImportVersions
+	118, // 89: varve.v1.ImportRequest.begin:type_name -> varve.v1.ImportBegin
+	119, // 90: varve.v1.ImportRequest.part:type_name -> varve.v1.ImportPart
+	121, // 91: varve.v1.ImportRequest.snapshots:type_name -> varve.v1.ImportSnapshots
+	123, // 92: varve.v1.ImportRequest.finish:type_name -> varve.v1.ImportFinish
+	109, // 93: varve.v1.ImportRequest.deletions:type_name -> varve.v1.Deletions
+	120, // 94: varve.v1.ImportRequest.lost:type_name -> varve.v1.ImportLost
+	107, // 95: varve.v1.ImportRequest.ended_branches:type_name -> varve.v1.EndedBranches
+	104, // 96: varve.v1.ImportRequest.used_keys:type_name -> varve.v1.UsedKeys
+	122, // 97: varve.v1.ImportRequest.kept:type_name -> varve.v1.ImportKept
+	111, // 98: varve.v1.ImportVersions.versions:type_name -> varve.v1.FeedVersion
+	98,  // 99: varve.v1.ImportBegin.branch:type_name -> varve.v1.Transaction
+	111, // 100: varve.v1.ImportPart.part:type_name -> varve.v1.FeedVersion
+	71,  // 101: varve.v1.ImportLost.blocks:type_name -> varve.v1.Block
+	81,  // 102: varve.v1.ImportSnapshots.snapshots:type_name -> varve.v1.Snapshot
+	85,  // 103: varve.v1.ImportKept.listed:type_name -> varve.v1.Kept
+	49,  // 104: varve.v1.ImportFinish.settings:type_name -> varve.v1.Settings
+	128, // 105: varve.v1.Upgrade.nodes:type_name -> varve.v1.NodeBuild
+	127, // 106: varve.v1.Upgrade.left:type_name -> varve.v1.LeftBehind
+	8,   // 107: varve.v1.Varve.Init:input_type -> varve.v1.InitRequest
+	22,  // 108: varve.v1.Varve.Status:input_type -> varve.v1.StatusRequest
+	33,  // 109: varve.v1.Varve.ListNodes:input_type -> varve.v1.ListNodesRequest
+	35,  // 110: varve.v1.Varve.DrainNode:input_type -> varve.v1.DrainNodeRequest
+	36,  // 111: varve.v1.Varve.GetDrain:input_type -> varve.v1.GetDrainRequest
+	38,  // 112: varve.v1.Varve.RemoveNode:input_type -> varve.v1.RemoveNodeRequest
+	46,  // 113: varve.v1.Varve.OkToStop:input_type -> varve.v1.OkToStopRequest
+	124, // 114: varve.v1.Varve.GetUpgrade:input_type -> varve.v1.GetUpgradeRequest
+	125, // 115: varve.v1.Varve.FinishUpgrade:input_type -> varve.v1.FinishUpgradeRequest
+	42,  // 116: varve.v1.Varve.RecoverNamespace:input_type -> varve.v1.RecoverNamespaceRequest
+	44,  // 117: varve.v1.Varve.RecoverRoot:input_type -> varve.v1.RecoverRootRequest
+	15,  // 118: varve.v1.Varve.CreateKey:input_type -> varve.v1.CreateKeyRequest
+	16,  // 119: varve.v1.Varve.UpdateKey:input_type -> varve.v1.UpdateKeyRequest
+	17,  // 120: varve.v1.Varve.RevokeKey:input_type -> varve.v1.RevokeKeyRequest
+	18,  // 121: varve.v1.Varve.ListKeys:input_type -> varve.v1.ListKeysRequest
+	20,  // 122: varve.v1.Varve.SetPublic:input_type -> varve.v1.SetPublicRequest
+	51,  // 123: varve.v1.Varve.CreateNamespace:input_type -> varve.v1.CreateNamespaceRequest
+	52,  // 124: varve.v1.Varve.GetNamespace:input_type -> varve.v1.GetNamespaceRequest
+	53,  // 125: varve.v1.Varve.ListNamespaces:input_type -> varve.v1.ListNamespacesRequest
+	55,  // 126: varve.v1.Varve.UpdateNamespace:input_type -> varve.v1.UpdateNamespaceRequest
+	56,  // 127: varve.v1.Varve.DeleteNamespace:input_type -> varve.v1.DeleteNamespaceRequest
+	65,  // 128: varve.v1.Varve.Commit:input_type -> varve.v1.CommitRequest
+	67,  // 129: varve.v1.Varve.Settle:input_type -> varve.v1.SettleRequest
+	68,  // 130: varve.v1.Varve.Stat:input_type -> varve.v1.StatRequest
+	72,  // 131: varve.v1.Varve.List:input_type -> varve.v1.ListRequest
+	74,  // 132: varve.v1.Varve.ReadFiles:input_type -> varve.v1.ReadFilesRequest
+	82,  // 133: varve.v1.Varve.Log:input_type -> varve.v1.LogRequest
+	86,  // 134: varve.v1.Varve.Diff:input_type -> varve.v1.DiffRequest
+	90,  // 135: varve.v1.Varve.FindBlocks:input_type -> varve.v1.FindBlocksRequest
+	99,  // 136: varve.v1.Varve.Audit:input_type -> varve.v1.AuditRequest
+	10,  // 137: varve.v1.Varve.ListLost:input_type -> varve.v1.ListLostRequest
+	92,  // 138: varve.v1.Varve.BeginTransaction:input_type -> varve.v1.BeginTransactionRequest
+	93,  // 139: varve.v1.Varve.CommitTransaction:input_type -> varve.v1.CommitTransactionRequest
+	94,  // 140: varve.v1.Varve.AbortTransaction:input_type -> varve.v1.TransactionRequest
+	94,  // 141: varve.v1.Varve.RenewTransaction:input_type -> varve.v1.TransactionRequest
+	96,  // 142: varve.v1.Varve.ListTransactions:input_type -> varve.v1.ListTransactionsRequest
+	77,  // 143: varve.v1.Varve.CreateSnapshot:input_type -> varve.v1.CreateSnapshotRequest
+	78,  // 144: varve.v1.Varve.DeleteSnapshot:input_type -> varve.v1.DeleteSnapshotRequest
+	79,  // 145: varve.v1.Varve.ListSnapshots:input_type -> varve.v1.ListSnapshotsRequest
+	101, // 146: varve.v1.Varve.Feed:input_type -> varve.v1.FeedRequest
+	103, // 147: varve.v1.Varve.FeedKeys:input_type -> varve.v1.FeedKeysRequest
+	116, // 148: varve.v1.Varve.Import:input_type -> varve.v1.ImportRequest
+	9,   // 149: varve.v1.Varve.Init:output_type -> varve.v1.InitResponse
+	23,  // 150: varve.v1.Varve.Status:output_type -> varve.v1.StatusResponse
+	34,  // 151: varve.v1.Varve.ListNodes:output_type -> varve.v1.ListNodesResponse
+	32,  // 152: varve.v1.Varve.DrainNode:output_type -> varve.v1.Node
+	37,  // 153: varve.v1.Varve.GetDrain:output_type -> varve.v1.Drain
+	40,  // 154: varve.v1.Varve.RemoveNode:output_type -> varve.v1.RemoveNodeResponse
+	47,  // 155: varve.v1.Varve.OkToStop:output_type -> varve.v1.OkToStopResponse
+	126, // 156: varve.v1.Varve.GetUpgrade:output_type -> varve.v1.Upgrade
+	126, // 157: varve.v1.Varve.FinishUpgrade:output_type -> varve.v1.Upgrade
+	43,  // 158: varve.v1.Varve.RecoverNamespace:output_type -> varve.v1.RecoverNamespaceResponse
+	45,  // 159: varve.v1.Varve.RecoverRoot:output_type -> varve.v1.RecoverRootResponse
+	14,  // 160: varve.v1.Varve.CreateKey:output_type -> varve.v1.Key
+	14,  // 161: varve.v1.Varve.UpdateKey:output_type -> varve.v1.Key
+	14,  // 162: varve.v1.Varve.RevokeKey:output_type -> varve.v1.Key
+	19,  // 163: varve.v1.Varve.ListKeys:output_type -> varve.v1.ListKeysResponse
+	21,  // 164: varve.v1.Varve.SetPublic:output_type -> varve.v1.SetPublicResponse
+	50,  // 165: varve.v1.Varve.CreateNamespace:output_type -> varve.v1.Namespace
+	50,  // 166: varve.v1.Varve.GetNamespace:output_type -> varve.v1.Namespace
+	54,  // 167: varve.v1.Varve.ListNamespaces:output_type -> varve.v1.ListNamespacesResponse
+	50,  // 168: varve.v1.Varve.UpdateNamespace:output_type -> varve.v1.Namespace
+	57,  // 169: varve.v1.Varve.DeleteNamespace:output_type -> varve.v1.DeleteNamespaceResponse
+	7,   // 170: varve.v1.Varve.Commit:output_type -> varve.v1.Outcome
+	7,   // 171: varve.v1.Varve.Settle:output_type -> varve.v1.Outcome
+	69,  // 172: varve.v1.Varve.Stat:output_type -> varve.v1.StatResponse
+	73,  // 173: varve.v1.Varve.List:output_type -> varve.v1.ListResponse
+	75,  // 174: varve.v1.Varve.ReadFiles:output_type -> varve.v1.ReadFilesResponse
+	83,  // 175: varve.v1.Varve.Log:output_type -> varve.v1.LogResponse
+	87,  // 176: varve.v1.Varve.Diff:output_type -> varve.v1.DiffResponse
+	91,  // 177: varve.v1.Varve.FindBlocks:output_type -> varve.v1.FindBlocksResponse
+	100, // 178: varve.v1.Varve.Audit:output_type -> varve.v1.AuditResponse
+	11,  // 179: varve.v1.Varve.ListLost:output_type -> varve.v1.ListLostResponse
+	7,   // 180: varve.v1.Varve.BeginTransaction:output_type -> varve.v1.Outcome
+	7,   // 181: varve.v1.Varve.CommitTransaction:output_type -> varve.v1.Outcome
+	95,  // 182: varve.v1.Varve.AbortTransaction:output_type -> varve.v1.AbortTransactionResponse
+	98,  // 183: varve.v1.Varve.RenewTransaction:output_type -> varve.v1.Transaction
+	97,  // 184: varve.v1.Varve.ListTransactions:output_type -> varve.v1.ListTransactionsResponse
+	7,   // 185: varve.v1.Varve.CreateSnapshot:output_type -> varve.v1.Outcome
+	7,   // 186: varve.v1.Varve.DeleteSnapshot:output_type -> varve.v1.Outcome
+	80,  // 187: varve.v1.Varve.ListSnapshots:output_type -> varve.v1.ListSnapshotsResponse
+	102, // 188: varve.v1.Varve.Feed:output_type -> varve.v1.FeedResponse
+	104, // 189: varve.v1.Varve.FeedKeys:output_type -> varve.v1.UsedKeys
+	7,   // 190: varve.v1.Varve.Import:output_type -> varve.v1.Outcome
+	149, // [149:191] is the sub-list for method output_type
+	107, // [107:149] is the sub-list for method input_type
+	107, // [107:107] is the sub-list for extension type_name
+	107, // [107:107] is the sub-list for extension extendee
+	0,   // [0:107] is the sub-list for field type_name
 }
 
 func init() { file_varvepb_varve_proto_init() }
@@ -10553,29 +10913,29 @@ func file_varvepb_varve_proto_init() {
 	file_varvepb_varve_proto_msgTypes[4].OneofWrappers = []any{}
 	file_varvepb_varve_proto_msgTypes[13].OneofWrappers = []any{}
 	file_varvepb_varve_proto_msgTypes[17].OneofWrappers = []any{}
-	file_varvepb_varve_proto_msgTypes[31].OneofWrappers = []any{}
-	file_varvepb_varve_proto_msgTypes[45].OneofWrappers = []any{}
+	file_varvepb_varve_proto_msgTypes[32].OneofWrappers = []any{}
 	file_varvepb_varve_proto_msgTypes[46].OneofWrappers = []any{}
-	file_varvepb_varve_proto_msgTypes[54].OneofWrappers = []any{
+	file_varvepb_varve_proto_msgTypes[47].OneofWrappers = []any{}
+	file_varvepb_varve_proto_msgTypes[55].OneofWrappers = []any{
 		(*Change_Put)(nil),
 		(*Change_Delete)(nil),
 		(*Change_Copy)(nil),
 		(*Change_Restore)(nil),
 	}
-	file_varvepb_varve_proto_msgTypes[56].OneofWrappers = []any{}
-	file_varvepb_varve_proto_msgTypes[60].OneofWrappers = []any{}
-	file_varvepb_varve_proto_msgTypes[62].OneofWrappers = []any{
+	file_varvepb_varve_proto_msgTypes[57].OneofWrappers = []any{}
+	file_varvepb_varve_proto_msgTypes[61].OneofWrappers = []any{}
+	file_varvepb_varve_proto_msgTypes[63].OneofWrappers = []any{
 		(*PublishPart_Change)(nil),
 		(*PublishPart_DataBytes)(nil),
 		(*PublishPart_EndCrc32C)(nil),
 		(*PublishPart_Commit)(nil),
 		(*PublishPart_Known)(nil),
 	}
-	file_varvepb_varve_proto_msgTypes[87].OneofWrappers = []any{}
-	file_varvepb_varve_proto_msgTypes[91].OneofWrappers = []any{}
+	file_varvepb_varve_proto_msgTypes[89].OneofWrappers = []any{}
 	file_varvepb_varve_proto_msgTypes[93].OneofWrappers = []any{}
-	file_varvepb_varve_proto_msgTypes[96].OneofWrappers = []any{}
-	file_varvepb_varve_proto_msgTypes[111].OneofWrappers = []any{
+	file_varvepb_varve_proto_msgTypes[95].OneofWrappers = []any{}
+	file_varvepb_varve_proto_msgTypes[98].OneofWrappers = []any{}
+	file_varvepb_varve_proto_msgTypes[113].OneofWrappers = []any{
 		(*ImportRequest_Source)(nil),
 		(*ImportRequest_Versions)(nil),
 		(*ImportRequest_Begin)(nil),
@@ -10586,6 +10946,7 @@ func file_varvepb_varve_proto_init() {
 		(*ImportRequest_Lost)(nil),
 		(*ImportRequest_EndedBranches)(nil),
 		(*ImportRequest_UsedKeys)(nil),
+		(*ImportRequest_Kept)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -10593,7 +10954,7 @@ func file_varvepb_varve_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_varvepb_varve_proto_rawDesc), len(file_varvepb_varve_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   129,
+			NumMessages:   132,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
