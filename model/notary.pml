@@ -23,6 +23,7 @@
  * Both hold with the flags of their checks below, less the last. Those searches take minutes too.
  * With ROOT the group presumes no set, so until it holds its first naming it decides as a cluster of three does, and the promises are
  * about what it decides from then on. A restart that knows of no set asks every node in its map, and so meets the one that was named.
+ * KNOWERS are the voters whose maps still have the fourth machine then. One is enough, since its answer makes the others wait for that map.
  * The search starts with voter 1 leading term 1, and its first entry on no other disk.
  *
  * check: holds -DLOSER=0
@@ -43,8 +44,10 @@
  * check: holds -DSILENT=1 -DLOSER=0 -DEMPTIED_NOTARY -DTERMS=2
  * check: holds -DSILENT=1 -DLOSER=0 -DEMPTIED=1 -DTERMS=2
  * check: holds -DSILENT=0 -DLOSER=0 -DEMPTIED=2 -DTERMS=2
- * check: holds -DALWAYS_NOTED -DLOSER=0 -DSECOND_LOSER=1 -DTERMS=2 -DNO_SILENCE -DRENAME -DUPGRADE -DROOT
- * check: nothingLost -DALWAYS_NOTED -DLOSER=0 -DSECOND_LOSER=1 -DTERMS=2 -DNO_SILENCE -DRENAME -DUPGRADE -DROOT -DNO_EVERY_NODE
+ * check: holds -DALWAYS_NOTED -DLOSER=0 -DSECOND_LOSER=1 -DTERMS=2 -DNO_SILENCE -DRENAME -DUPGRADE -DROOT -DKNOWERS=2
+ * check: nothingLost -DALWAYS_NOTED -DLOSER=0 -DSECOND_LOSER=1 -DTERMS=2 -DNO_SILENCE -DRENAME -DUPGRADE -DROOT -DKNOWERS=0
+ * check: nothingLost -DALWAYS_NOTED -DLOSER=0 -DSECOND_LOSER=1 -DTERMS=2 -DNO_SILENCE -DRENAME -DUPGRADE -DROOT -DKNOWERS=2 -DNO_GROWTH_TOLD
+ * check: nothingLost -DALWAYS_NOTED -DLOSER=0 -DSECOND_LOSER=1 -DTERMS=2 -DNO_SILENCE -DRENAME -DUPGRADE -DROOT -DKNOWERS=7 -DNO_EVERY_NODE
  * check: neverGoesOn -DSILENT=1 -DLOSER=0 -DTERMS=2 -DSHOW_PROGRESS
  * check: nothingLost -DSILENT=1 -DLOSER=0 -DSECOND_LOSER=2 -DTERMS=2 -DALL_VOTERS_WILL_DO
  * check: nothingLost -DSILENT=1 -DLOSER=0 -DOLD_NOTARY -DTERMS=2 -DFAULTY=1
@@ -163,8 +166,15 @@ hidden byte i, t;
 #define inForce (me.applied -> 2 : (holdsNaming(self) -> 2 | FORMER : FORMER))
 #endif
 #define knowsApplied (me.applied || me.toldApplied)
-#if defined(ONLY_PRESUMED) || defined(ROOT) && !defined(NO_EVERY_NODE)
+#ifdef NO_GROWTH_TOLD
+#define knowsGrowth has(KNOWERS, self)
+#else
+#define knowsGrowth (has(KNOWERS, self) || (me.heard & KNOWERS) != 0)
+#endif
+#if defined(ONLY_PRESUMED)
 #define toAsk 2
+#elif defined(ROOT) && !defined(NO_EVERY_NODE)
+#define toAsk (knowsGrowth || knowsApplied || holdsNaming(self) || me.toldNamed -> 2 : 0)
 #elif defined(SILENT) || defined(UNNAMED)
 #define toAsk 3
 #elif defined(REMOVE)
