@@ -1,14 +1,26 @@
-# The root goes on from disks that have a fourth machine only in their logs
+# The root went on from disks that had a fourth machine only in their logs
 
-This bug is open. It is what is left of `commit-before-the-first-naming`.
+It was what was left of `commit-before-the-first-naming`.
 
 Found by: `TestRootDisksFromBeforeItsFirstSetWaitForTheFourthMachineThatTheyKnowOf`, which failed once in a whole test run.
 
 **How it showed.** Two of the root's disks went back to images from just after a fourth machine had joined, and the third voter had been away since. The root went on without a namespace whose creation it had acknowledged.
 
 **Cause.** A restarted root voter that knows no set asks every node only if its saved map has four machines. The map is saved a moment after the log has the join, and the images had fallen in between.
-In 180 runs on a crowded machine the namespace was lost 6 times, and each time an image's map lacked the machine. With images that waited for both saved maps, it was lost in none of 180.
+In 180 runs on a crowded machine the namespace was lost 6 times, and each time an image's map lacked the machine.
 
-**Why it is no limit of the design.** Those disks do know of the fourth machine, in their logs. The voter should count the members that its log and rows have, or save the map before it acknowledges the join. Neither has been tried, and the model must change first.
+**The rest of its kind.** Each voter went by its own map. With one image from before the join and one from after it, the first went on, and made a majority with a third voter that had only been cut off. The model showed that once it had voters whose maps differ.
 
-**Tests.** The old test now waits for the saved maps, and demands what it did. Its former timing lives on in `TestRootDisksThatHaveTheFourthMachineOnlyInTheirLogsWaitForIt`, as an expected failure.
+**Fix.** A fourth machine is admitted only once a majority of the root's voters have saved a map with it (`saveGrowth`). And a voter's answer to a probe says whether its map is large enough for notaries, which makes the asker wait for that map (`knowOfMoreMachines`).
+A group without a set hears from every voter, so one disk that knows is enough. A majority must save it, since one of those may come back empty.
+
+| set aside | why |
+| --- | --- |
+| Count the joins in the rows and the log | A join that was never committed would be waited for, under a name that no map has, so neither `status` nor `node rm --force` could name it. |
+| Have every meta node save the map | Nodes that join together would wait for each other. |
+
+**What is left** is the proof's case: all three disks are from before the fourth machine was admitted. A voter whose disk has no room for the map is done without, as for every other saving of it, since more machines are the way out of a full cluster.
+
+**Cost.** The first join that a node sponsors waits for one more sync.
+
+**Tests.** The first test takes its images at once again, and also demands that they have the machine. `TestOneVoterThatHasHeardOfAFourthMachineMakesTheOthersWait`, the clause `go-by-the-own-map`, and `KNOWERS` in `model/notary.pml`.

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/client"
-	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/internal/fleet/membership"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables/disktest"
 	"github.com/tidewater-imaging/varve/internal/node"
@@ -52,11 +51,10 @@ func (o *outage) goBackTo(disks ...node.Config) *client.Client {
 
 func TestRootDisksFromBeforeItsFirstSetWaitForTheFourthMachineThatTheyKnowOf(t *testing.T) {
 	o, away := grownToFourWithoutASet(t)
-	var first, second node.Config
-	o.await("both voters have saved a map with n4", func() bool {
-		first, second = o.image("n1"), o.image("n2")
-		return o.hasSavedMember(first, "n4") && o.hasSavedMember(second, "n4")
-	})
+	first, second := o.image("n1"), o.image("n2")
+	if !o.hasSavedMember(first, "n4") || !o.hasSavedMember(second, "n4") {
+		t.Fatal("n4 was admitted before the root's voters had saved it")
+	}
 	c := o.goBackTo(first, second, away)
 	o.await("status names the wait", func() bool {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
@@ -66,22 +64,6 @@ func TestRootDisksFromBeforeItsFirstSetWaitForTheFourthMachineThatTheyKnowOf(t *
 		}
 		return o.hasProblem(c, "GROUP_WAITING", "(root) for n4")
 	})
-}
-
-// These images are taken at once, and so may have n4 in their logs and not yet in their maps.
-func TestRootDisksThatHaveTheFourthMachineOnlyInTheirLogsWaitForIt(t *testing.T) {
-	o, away := grownToFourWithoutASet(t)
-	first, second := o.image("n1"), o.image("n2")
-	saved := o.hasSavedMember(first, "n4") && o.hasSavedMember(second, "n4")
-	c := o.goBackTo(first, second, away)
-	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
-	defer cancel()
-	_, err := c.GetNamespace(ctx, "more")
-	lost := client.Code(err) == client.NotFound
-	if lost && saved {
-		t.Fatal("the root has gone on without a namespace, though its saved maps had n4")
-	}
-	knownbug.ExpectSometimes(t, "fourth-machine-only-in-the-log", lost, "the root goes on without an acknowledged namespace")
 }
 
 // A disk that has missed the answer to its join is as blank as this one, and cannot start without the root.

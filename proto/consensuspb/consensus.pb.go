@@ -634,9 +634,11 @@ type Answer struct {
 	// The asker has said that a majority outvoted its rows, and may have crashed before that was on its disk.
 	Outvoted bool `protobuf:"varint,14,opt,name=outvoted,proto3" json:"outvoted,omitempty"`
 	// As in Note.
-	Upgraded      bool `protobuf:"varint,15,opt,name=upgraded,proto3" json:"upgraded,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Upgraded bool `protobuf:"varint,15,opt,name=upgraded,proto3" json:"upgraded,omitempty"`
+	// The sender knows of no notaries, but its map has machines enough for the group to have named some.
+	MayHaveNotaries bool `protobuf:"varint,95,opt,name=may_have_notaries,json=mayHaveNotaries,proto3" json:"may_have_notaries,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Answer) Reset() {
@@ -770,6 +772,13 @@ func (x *Answer) GetOutvoted() bool {
 func (x *Answer) GetUpgraded() bool {
 	if x != nil {
 		return x.Upgraded
+	}
+	return false
+}
+
+func (x *Answer) GetMayHaveNotaries() bool {
+	if x != nil {
+		return x.MayHaveNotaries
 	}
 	return false
 }
@@ -2075,7 +2084,7 @@ const file_consensuspb_consensus_proto_rawDesc = "" +
 	"\x05Probe\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04plea\x18\x02 \x01(\bR\x04plea\x122\n" +
-	"\amembers\x18\x03 \x01(\v2\x18.varve.consensus.MembersR\amembers\"\xf7\x05\n" +
+	"\amembers\x18\x03 \x01(\v2\x18.varve.consensus.MembersR\amembers\"\xa3\x06\n" +
 	"\x06Answer\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -2095,7 +2104,8 @@ const file_consensuspb_consensus_proto_rawDesc = "" +
 	"\anamings\x18\f \x03(\v2$.varve.consensus.Answer.NamingsEntryR\anamings\x12\x18\n" +
 	"\asettled\x18\r \x01(\bR\asettled\x12\x1a\n" +
 	"\boutvoted\x18\x0e \x01(\bR\boutvoted\x12\x1a\n" +
-	"\bupgraded\x18\x0f \x01(\bR\bupgraded\x1a=\n" +
+	"\bupgraded\x18\x0f \x01(\bR\bupgraded\x12*\n" +
+	"\x11may_have_notaries\x18_ \x01(\bR\x0fmayHaveNotaries\x1a=\n" +
 	"\x0fPromotionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\x1a;\n" +

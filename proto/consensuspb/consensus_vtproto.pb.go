@@ -209,6 +209,7 @@ func (m *Answer) CloneVT() *Answer {
 	r.Settled = m.Settled
 	r.Outvoted = m.Outvoted
 	r.Upgraded = m.Upgraded
+	r.MayHaveNotaries = m.MayHaveNotaries
 	if rhs := m.Promotions; rhs != nil {
 		tmpContainer := make(map[uint64]uint64, len(rhs))
 		for k, v := range rhs {
@@ -1254,6 +1255,18 @@ func (m *Answer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MayHaveNotaries {
+		i--
+		if m.MayHaveNotaries {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xf8
 	}
 	if m.Upgraded {
 		i--
@@ -2876,6 +2889,9 @@ func (m *Answer) SizeVT() (n int) {
 	}
 	if m.Upgraded {
 		n += 2
+	}
+	if m.MayHaveNotaries {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5126,6 +5142,26 @@ func (m *Answer) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Upgraded = bool(v != 0)
+		case 95:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayHaveNotaries", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayHaveNotaries = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -92,6 +92,9 @@ func (m *Member) sponsor(ctx context.Context, application *membershippb.Applicat
 	if current.Epoch() < result.Epoch {
 		return nil, errs.New(errs.Unavailable, "the join has not reached the map at %s yet", m.Address)
 	}
+	if err := m.saveGrowth(ctx, current); err != nil {
+		return nil, err
+	}
 	whole, err := current.CheckedSince(0)
 	if err != nil {
 		return nil, err

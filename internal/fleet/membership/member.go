@@ -19,6 +19,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -111,6 +112,8 @@ type Member struct {
 	doubts chan *membershippb.Doubt
 	// applications bounds the joins that are on their way to the root.
 	applications chan struct{}
+	// growthSaved says that the root's voters have saved a map with machines enough for notaries.
+	growthSaved atomic.Bool
 
 	// lowAgreedAt is when the record last said of the log's disk what was so. Only keepRecord uses it.
 	lowAgreedAt time.Time

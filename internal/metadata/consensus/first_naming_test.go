@@ -111,6 +111,25 @@ func TestAGroupThatPresumesNoSetOutlastsImagesFromBeforeItsFirstOnceItHasHeardOf
 	})
 }
 
+func TestOneVoterThatHasHeardOfAFourthMachineMakesTheOthersWait(t *testing.T) {
+	for _, knower := range upTo(3) {
+		synctest.Test(t, func(t *testing.T) {
+			s := newStageOfOffices(t, 3, 5)
+			s.nodes[knower].knows.grown.Store(true)
+			s.goBackToBeforeTheFourthMachine()
+			for _, n := range upTo(3) {
+				s.staysInRecovery(n)
+			}
+			for _, node := range s.nodes[1:] {
+				node.knows.grown.Store(true)
+			}
+			s.bringBack(4)
+			s.bringBack(5)
+			s.expectLackOfCommits(1, 2, 3)
+		})
+	}
+}
+
 // They hold and hear just what a cluster of three does after a power cut, which must go on with all that its disks have.
 func TestThreeDisksThatHaveHeardOfNoFourthMachineGoOnAsAClusterOfThree(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

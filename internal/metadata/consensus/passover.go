@@ -69,9 +69,10 @@ func (r *replica) notariesConfirm(witnesses []ReplicaID) (confirmed bool, awaite
 	}
 	if len(sets) == 0 {
 		// The disks may be from before the group named its first set, which could then be any.
-		everyNode := r.host.config.Directory.PossibleNotaries(quorum.ReplicaIDs(r.members().Voters))
+		everyNode := r.possibleNotaries()
 		if len(everyNode) == 0 {
-			return true, nil
+			awaited = r.knowOfMoreMachines(witnesses)
+			return len(awaited) == 0, awaited
 		}
 		sets = append(sets, quorum.StrictNotaries(everyNode, quorum.Silence{}, quorum.OneZone).ToWire())
 	}
@@ -97,6 +98,16 @@ func (r *replica) notariesConfirm(witnesses []ReplicaID) (confirmed bool, awaite
 		q.aheadTicks = now - q.aheadSince
 	}
 	return false, awaited
+}
+
+func (r *replica) possibleNotaries() []transport.Peer {
+	return r.host.config.Directory.PossibleNotaries(quorum.ReplicaIDs(r.members().Voters))
+}
+
+// knowOfMoreMachines returns the voters by whose maps the group may have had notaries. This node's map is from before the
+// fourth machine, so it cannot ask those until the newer map has reached it.
+func (r *replica) knowOfMoreMachines(witnesses []ReplicaID) []ReplicaID {
+	return slices.DeleteFunc(slices.Clone(witnesses), func(id ReplicaID) bool { return !r.inquiry.answers[id].GetMayHaveNotaries() })
 }
 
 // othersAreSettled is false of a lone voter, since nobody else has what it may have forgotten.

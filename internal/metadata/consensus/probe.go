@@ -289,6 +289,8 @@ func (r *replica) hearProbe(m *consensuspb.Message) {
 		Nonce: probe.Nonce, Term: r.term, LastTerm: r.lastTerm, LastIndex: r.last, Settled: r.inquiry == nil,
 		MayLead: r.mayLead(), Members: r.members(), Promotions: r.promotions(), Removals: r.removals(), Namings: r.backing.NamingsToWire(),
 		Upgraded: true, // 120cca21 reads it.
+
+		MayHaveNotaries: len(r.members().Notaries) == 0 && len(r.possibleNotaries()) > 0,
 	})
 	r.lend(m, answer)
 	r.host.loop.enqueue(answer, nil)
