@@ -137,6 +137,57 @@ func (ListReferences_Of) EnumDescriptor() ([]byte, []int) {
 	return file_namespacepb_commands_proto_rawDescGZIP(), []int{44, 0}
 }
 
+type Inspect_Settled int32
+
+const (
+	Inspect_SETTLED_UNSPECIFIED Inspect_Settled = 0
+	// One pack that stands for each layout, among `limit` layouts.
+	Inspect_SETTLED_LAYOUTS Inspect_Settled = 1
+	// The packs of the layout in which `from` lies.
+	Inspect_SETTLED_PACKS Inspect_Settled = 2
+)
+
+// Enum value maps for Inspect_Settled.
+var (
+	Inspect_Settled_name = map[int32]string{
+		0: "SETTLED_UNSPECIFIED",
+		1: "SETTLED_LAYOUTS",
+		2: "SETTLED_PACKS",
+	}
+	Inspect_Settled_value = map[string]int32{
+		"SETTLED_UNSPECIFIED": 0,
+		"SETTLED_LAYOUTS":     1,
+		"SETTLED_PACKS":       2,
+	}
+)
+
+func (x Inspect_Settled) Enum() *Inspect_Settled {
+	p := new(Inspect_Settled)
+	*p = x
+	return p
+}
+
+func (x Inspect_Settled) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Inspect_Settled) Descriptor() protoreflect.EnumDescriptor {
+	return file_namespacepb_commands_proto_enumTypes[2].Descriptor()
+}
+
+func (Inspect_Settled) Type() protoreflect.EnumType {
+	return &file_namespacepb_commands_proto_enumTypes[2]
+}
+
+func (x Inspect_Settled) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Inspect_Settled.Descriptor instead.
+func (Inspect_Settled) EnumDescriptor() ([]byte, []int) {
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{54, 0}
+}
+
 // Entry is a Command as its leader stamped it.
 type Entry struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -3668,8 +3719,10 @@ func (x *CheckDate) GetUnixMs() int64 {
 // ListHeld asks for a page of the packs that have a shard on a node. Even a replica in recovery answers it.
 type ListHeld struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Node  uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
-	From  []byte                 `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
+	// From level 3: how many packs a page may have, if that is more than usual.
+	Limit uint32 `protobuf:"varint,145,opt,name=limit,proto3" json:"limit,omitempty"`
+	Node  uint32 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	From  []byte `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
 	// Unless it is 0, the answer has instead those that the replica's log names after this index, committed or not.
 	LoggedAfter uint64 `protobuf:"varint,130,opt,name=logged_after,json=loggedAfter,proto3" json:"logged_after,omitempty"`
 	// Those on these nodes are listed too, unless `logged_after` is set.
@@ -3706,6 +3759,13 @@ func (x *ListHeld) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ListHeld.ProtoReflect.Descriptor instead.
 func (*ListHeld) Descriptor() ([]byte, []int) {
 	return file_namespacepb_commands_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *ListHeld) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
 }
 
 func (x *ListHeld) GetNode() uint32 {
@@ -5146,9 +5206,11 @@ type Inspect struct {
 	Faulty bool `protobuf:"varint,2,opt,name=faulty,proto3" json:"faulty,omitempty"`
 	// Needs up to this rank are returned, and the page ends once it has `limit` of them (at most 1,000) or about
 	// `most_bytes` of packs. With a limit of 0 they are only counted.
-	MostRank      uint32 `protobuf:"varint,3,opt,name=most_rank,json=mostRank,proto3" json:"most_rank,omitempty"`
-	Limit         uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
-	MostBytes     uint64 `protobuf:"varint,5,opt,name=most_bytes,json=mostBytes,proto3" json:"most_bytes,omitempty"`
+	MostRank  uint32 `protobuf:"varint,3,opt,name=most_rank,json=mostRank,proto3" json:"most_rank,omitempty"`
+	Limit     uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	MostBytes uint64 `protobuf:"varint,5,opt,name=most_bytes,json=mostBytes,proto3" json:"most_bytes,omitempty"`
+	// From level 3: lists what is whole and in no need instead, and counts nothing.
+	Settled       Inspect_Settled `protobuf:"varint,145,opt,name=settled,proto3,enum=varve.namespace.Inspect_Settled" json:"settled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5216,6 +5278,13 @@ func (x *Inspect) GetMostBytes() uint64 {
 		return x.MostBytes
 	}
 	return 0
+}
+
+func (x *Inspect) GetSettled() Inspect_Settled {
+	if x != nil {
+		return x.Settled
+	}
+	return Inspect_SETTLED_UNSPECIFIED
 }
 
 type Inspection struct {
@@ -5311,7 +5380,9 @@ type Need struct {
 	// The new node that is owed the shard, if that is why it moves.
 	To uint32 `protobuf:"varint,5,opt,name=to,proto3" json:"to,omitempty"`
 	// For a lost pack: whether each of its blocks still lies there.
-	Live          []bool `protobuf:"varint,6,rep,packed,name=live,proto3" json:"live,omitempty"`
+	Live []bool `protobuf:"varint,6,rep,packed,name=live,proto3" json:"live,omitempty"`
+	// For a layout: where the list of its packs begins.
+	From          []byte `protobuf:"bytes,145,opt,name=from,proto3" json:"from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5384,6 +5455,13 @@ func (x *Need) GetTo() uint32 {
 func (x *Need) GetLive() []bool {
 	if x != nil {
 		return x.Live
+	}
+	return nil
+}
+
+func (x *Need) GetFrom() []byte {
+	if x != nil {
+		return x.From
 	}
 	return nil
 }
@@ -6904,8 +6982,9 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\tcontested\x18\x01 \x03(\v2\x13.varve.v1.ContestedR\tcontested\x12+\n" +
 	"\x04next\x18\x02 \x01(\v2\x17.varve.namespace.ReviewR\x04next\"$\n" +
 	"\tCheckDate\x12\x17\n" +
-	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\"v\n" +
-	"\bListHeld\x12\x12\n" +
+	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\"\x8d\x01\n" +
+	"\bListHeld\x12\x15\n" +
+	"\x05limit\x18\x91\x01 \x01(\rR\x05limit\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\fR\x04from\x12\"\n" +
 	"\flogged_after\x18\x82\x01 \x01(\x04R\vloggedAfter\x12\x1e\n" +
@@ -7058,14 +7137,19 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\n" +
 	"entered_ms\x18\x01 \x03(\x04R\tenteredMs\x12\x17\n" +
 	"\anext_ms\x18\x02 \x01(\x04R\x06nextMs\x12.\n" +
-	"\bsettings\x18\x03 \x01(\v2\x12.varve.v1.SettingsR\bsettings\"\x87\x01\n" +
+	"\bsettings\x18\x03 \x01(\v2\x12.varve.v1.SettingsR\bsettings\"\x90\x02\n" +
 	"\aInspect\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\fR\x04from\x12\x16\n" +
 	"\x06faulty\x18\x02 \x01(\bR\x06faulty\x12\x1b\n" +
 	"\tmost_rank\x18\x03 \x01(\rR\bmostRank\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x1d\n" +
 	"\n" +
-	"most_bytes\x18\x05 \x01(\x04R\tmostBytes\"\x88\x02\n" +
+	"most_bytes\x18\x05 \x01(\x04R\tmostBytes\x12;\n" +
+	"\asettled\x18\x91\x01 \x01(\x0e2 .varve.namespace.Inspect.SettledR\asettled\"J\n" +
+	"\aSettled\x12\x17\n" +
+	"\x13SETTLED_UNSPECIFIED\x10\x00\x12\x13\n" +
+	"\x0fSETTLED_LAYOUTS\x10\x01\x12\x11\n" +
+	"\rSETTLED_PACKS\x10\x02\"\x88\x02\n" +
 	"\n" +
 	"Inspection\x12+\n" +
 	"\x05needs\x18\x01 \x03(\v2\x15.varve.namespace.NeedR\x05needs\x12\x12\n" +
@@ -7075,14 +7159,15 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\rtrouble_index\x18\x05 \x01(\x04R\ftroubleIndex\x1a9\n" +
 	"\vCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x91\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xa6\x01\n" +
 	"\x04Need\x12%\n" +
 	"\x04pack\x18\x01 \x01(\v2\x11.varve.block.PackR\x04pack\x12\x16\n" +
 	"\x06shards\x18\x02 \x03(\rR\x06shards\x12\x12\n" +
 	"\x04rank\x18\x03 \x01(\rR\x04rank\x12\x12\n" +
 	"\x04lost\x18\x04 \x01(\bR\x04lost\x12\x0e\n" +
 	"\x02to\x18\x05 \x01(\rR\x02to\x12\x12\n" +
-	"\x04live\x18\x06 \x03(\bR\x04live\"\xb8\x01\n" +
+	"\x04live\x18\x06 \x03(\bR\x04live\x12\x13\n" +
+	"\x04from\x18\x91\x01 \x01(\fR\x04from\"\xb8\x01\n" +
 	"\rTakeInventory\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\fR\x04from\x12\x10\n" +
 	"\x03all\x18\x02 \x01(\bR\x03all\x12E\n" +
@@ -7216,305 +7301,307 @@ func file_namespacepb_commands_proto_rawDescGZIP() []byte {
 	return file_namespacepb_commands_proto_rawDescData
 }
 
-var file_namespacepb_commands_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_namespacepb_commands_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
 var file_namespacepb_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 71)
 var file_namespacepb_commands_proto_goTypes = []any{
 	(Verdict)(0),                             // 0: varve.namespace.Verdict
 	(ListReferences_Of)(0),                   // 1: varve.namespace.ListReferences.Of
-	(*Entry)(nil),                            // 2: varve.namespace.Entry
-	(*Command)(nil),                          // 3: varve.namespace.Command
-	(*Commit)(nil),                           // 4: varve.namespace.Commit
-	(*Batch)(nil),                            // 5: varve.namespace.Batch
-	(*Import)(nil),                           // 6: varve.namespace.Import
-	(*Begin)(nil),                            // 7: varve.namespace.Begin
-	(*CommitTransaction)(nil),                // 8: varve.namespace.CommitTransaction
-	(*Verification)(nil),                     // 9: varve.namespace.Verification
-	(*Renew)(nil),                            // 10: varve.namespace.Renew
-	(*Abort)(nil),                            // 11: varve.namespace.Abort
-	(*Advance)(nil),                          // 12: varve.namespace.Advance
-	(*Swap)(nil),                             // 13: varve.namespace.Swap
-	(*Repair)(nil),                           // 14: varve.namespace.Repair
-	(*Replacement)(nil),                      // 15: varve.namespace.Replacement
-	(*Report)(nil),                           // 16: varve.namespace.Report
-	(*Mended)(nil),                           // 17: varve.namespace.Mended
-	(*Raised)(nil),                           // 18: varve.namespace.Raised
-	(*ReleaseCopies)(nil),                    // 19: varve.namespace.ReleaseCopies
-	(*Checked)(nil),                          // 20: varve.namespace.Checked
-	(*Change)(nil),                           // 21: varve.namespace.Change
-	(*Settle)(nil),                           // 22: varve.namespace.Settle
-	(*NoteBackup)(nil),                       // 23: varve.namespace.NoteBackup
-	(*Awaited)(nil),                          // 24: varve.namespace.Awaited
-	(*CreateSnapshot)(nil),                   // 25: varve.namespace.CreateSnapshot
-	(*DeleteSnapshot)(nil),                   // 26: varve.namespace.DeleteSnapshot
-	(*Reserve)(nil),                          // 27: varve.namespace.Reserve
-	(*EndLease)(nil),                         // 28: varve.namespace.EndLease
-	(*TellStores)(nil),                       // 29: varve.namespace.TellStores
-	(*Seal)(nil),                             // 30: varve.namespace.Seal
-	(*Result)(nil),                           // 31: varve.namespace.Result
-	(*SourceRanges)(nil),                     // 32: varve.namespace.SourceRanges
-	(*Refusal)(nil),                          // 33: varve.namespace.Refusal
-	(*Query)(nil),                            // 34: varve.namespace.Query
-	(*Review)(nil),                           // 35: varve.namespace.Review
-	(*Reviewed)(nil),                         // 36: varve.namespace.Reviewed
-	(*CheckDate)(nil),                        // 37: varve.namespace.CheckDate
-	(*ListHeld)(nil),                         // 38: varve.namespace.ListHeld
-	(*Held)(nil),                             // 39: varve.namespace.Held
-	(*Locate)(nil),                           // 40: varve.namespace.Locate
-	(*LocateMany)(nil),                       // 41: varve.namespace.LocateMany
-	(*List)(nil),                             // 42: varve.namespace.List
-	(*Log)(nil),                              // 43: varve.namespace.Log
-	(*Diff)(nil),                             // 44: varve.namespace.Diff
-	(*Find)(nil),                             // 45: varve.namespace.Find
-	(*ListReferences)(nil),                   // 46: varve.namespace.ListReferences
-	(*References)(nil),                       // 47: varve.namespace.References
-	(*ListTransactions)(nil),                 // 48: varve.namespace.ListTransactions
-	(*Judge)(nil),                            // 49: varve.namespace.Judge
-	(*Survey)(nil),                           // 50: varve.namespace.Survey
-	(*PreviousCopies)(nil),                   // 51: varve.namespace.PreviousCopies
-	(*PackOffset)(nil),                       // 52: varve.namespace.PackOffset
-	(*Weak)(nil),                             // 53: varve.namespace.Weak
-	(*Recodable)(nil),                        // 54: varve.namespace.Recodable
-	(*Recodables)(nil),                       // 55: varve.namespace.Recodables
-	(*Inspect)(nil),                          // 56: varve.namespace.Inspect
-	(*Inspection)(nil),                       // 57: varve.namespace.Inspection
-	(*Need)(nil),                             // 58: varve.namespace.Need
-	(*TakeInventory)(nil),                    // 59: varve.namespace.TakeInventory
-	(*Inventory)(nil),                        // 60: varve.namespace.Inventory
-	(*Inventories)(nil),                      // 61: varve.namespace.Inventories
-	(*Describe)(nil),                         // 62: varve.namespace.Describe
-	(*ListSnapshots)(nil),                    // 63: varve.namespace.ListSnapshots
-	(*Census)(nil),                           // 64: varve.namespace.Census
-	(*Answer)(nil),                           // 65: varve.namespace.Answer
-	(*Located)(nil),                          // 66: varve.namespace.Located
-	(*Counted)(nil),                          // 67: varve.namespace.Counted
-	(*FindCall)(nil),                         // 68: varve.namespace.FindCall
-	(*Review_Guard)(nil),                     // 69: varve.namespace.Review.Guard
-	(*PreviousCopies_Found)(nil),             // 70: varve.namespace.PreviousCopies.Found
-	nil,                                      // 71: varve.namespace.Inspection.CountsEntry
-	nil,                                      // 72: varve.namespace.TakeInventory.CheckedEntry
-	(*varvepb.Settings)(nil),                 // 73: varve.v1.Settings
-	(*varvepb.RequestId)(nil),                // 74: varve.v1.RequestId
-	(*varvepb.Recovery)(nil),                 // 75: varve.v1.Recovery
-	(*Turn)(nil),                             // 76: varve.namespace.Turn
-	(*blockpb.Pack)(nil),                     // 77: varve.block.Pack
-	(*varvepb.CommitOptions)(nil),            // 78: varve.v1.CommitOptions
-	(*varvepb.Error)(nil),                    // 79: varve.v1.Error
-	(*Attempt)(nil),                          // 80: varve.namespace.Attempt
-	(*varvepb.ImportRequest)(nil),            // 81: varve.v1.ImportRequest
-	(Transaction_Kind)(0),                    // 82: varve.namespace.Transaction.Kind
-	(*Upload)(nil),                           // 83: varve.namespace.Upload
-	(*blockpb.PackId)(nil),                   // 84: varve.block.PackId
-	(*blockpb.Shard)(nil),                    // 85: varve.block.Shard
-	(*varvepb.Change)(nil),                   // 86: varve.v1.Change
-	(*blockpb.Block)(nil),                    // 87: varve.block.Block
-	(*Object)(nil),                           // 88: varve.namespace.Object
-	(Reuse)(0),                               // 89: varve.namespace.Reuse
-	(*Store)(nil),                            // 90: varve.namespace.Store
-	(*varvepb.Outcome)(nil),                  // 91: varve.v1.Outcome
-	(*Lease)(nil),                            // 92: varve.namespace.Lease
-	(*Header)(nil),                           // 93: varve.namespace.Header
-	(*varvepb.Scheme)(nil),                   // 94: varve.v1.Scheme
-	(*varvepb.ListLostRequest)(nil),          // 95: varve.v1.ListLostRequest
-	(*ListObjects)(nil),                      // 96: varve.namespace.ListObjects
-	(*ListParts)(nil),                        // 97: varve.namespace.ListParts
-	(*ListUploads)(nil),                      // 98: varve.namespace.ListUploads
-	(*varvepb.FeedRequest)(nil),              // 99: varve.v1.FeedRequest
-	(*varvepb.FeedKeysRequest)(nil),          // 100: varve.v1.FeedKeysRequest
-	(*StagedCommit)(nil),                     // 101: varve.namespace.StagedCommit
-	(*varvepb.Contested)(nil),                // 102: varve.v1.Contested
-	(Detail)(0),                              // 103: varve.namespace.Detail
-	(*varvepb.ListResponse)(nil),             // 104: varve.v1.ListResponse
-	(*varvepb.Namespace)(nil),                // 105: varve.v1.Namespace
-	(*varvepb.ListSnapshotsResponse)(nil),    // 106: varve.v1.ListSnapshotsResponse
-	(*varvepb.LogResponse)(nil),              // 107: varve.v1.LogResponse
-	(*varvepb.DiffResponse)(nil),             // 108: varve.v1.DiffResponse
-	(*varvepb.ListTransactionsResponse)(nil), // 109: varve.v1.ListTransactionsResponse
-	(*blockpb.Place)(nil),                    // 110: varve.block.Place
-	(*varvepb.ListLostResponse)(nil),         // 111: varve.v1.ListLostResponse
-	(*Listing)(nil),                          // 112: varve.namespace.Listing
-	(*Key)(nil),                              // 113: varve.namespace.Key
-	(*varvepb.FeedResponse)(nil),             // 114: varve.v1.FeedResponse
-	(*varvepb.UsedKeys)(nil),                 // 115: varve.v1.UsedKeys
-	(*varvepb.File)(nil),                     // 116: varve.v1.File
-	(*varvepb.OpenTransactions)(nil),         // 117: varve.v1.OpenTransactions
+	(Inspect_Settled)(0),                     // 2: varve.namespace.Inspect.Settled
+	(*Entry)(nil),                            // 3: varve.namespace.Entry
+	(*Command)(nil),                          // 4: varve.namespace.Command
+	(*Commit)(nil),                           // 5: varve.namespace.Commit
+	(*Batch)(nil),                            // 6: varve.namespace.Batch
+	(*Import)(nil),                           // 7: varve.namespace.Import
+	(*Begin)(nil),                            // 8: varve.namespace.Begin
+	(*CommitTransaction)(nil),                // 9: varve.namespace.CommitTransaction
+	(*Verification)(nil),                     // 10: varve.namespace.Verification
+	(*Renew)(nil),                            // 11: varve.namespace.Renew
+	(*Abort)(nil),                            // 12: varve.namespace.Abort
+	(*Advance)(nil),                          // 13: varve.namespace.Advance
+	(*Swap)(nil),                             // 14: varve.namespace.Swap
+	(*Repair)(nil),                           // 15: varve.namespace.Repair
+	(*Replacement)(nil),                      // 16: varve.namespace.Replacement
+	(*Report)(nil),                           // 17: varve.namespace.Report
+	(*Mended)(nil),                           // 18: varve.namespace.Mended
+	(*Raised)(nil),                           // 19: varve.namespace.Raised
+	(*ReleaseCopies)(nil),                    // 20: varve.namespace.ReleaseCopies
+	(*Checked)(nil),                          // 21: varve.namespace.Checked
+	(*Change)(nil),                           // 22: varve.namespace.Change
+	(*Settle)(nil),                           // 23: varve.namespace.Settle
+	(*NoteBackup)(nil),                       // 24: varve.namespace.NoteBackup
+	(*Awaited)(nil),                          // 25: varve.namespace.Awaited
+	(*CreateSnapshot)(nil),                   // 26: varve.namespace.CreateSnapshot
+	(*DeleteSnapshot)(nil),                   // 27: varve.namespace.DeleteSnapshot
+	(*Reserve)(nil),                          // 28: varve.namespace.Reserve
+	(*EndLease)(nil),                         // 29: varve.namespace.EndLease
+	(*TellStores)(nil),                       // 30: varve.namespace.TellStores
+	(*Seal)(nil),                             // 31: varve.namespace.Seal
+	(*Result)(nil),                           // 32: varve.namespace.Result
+	(*SourceRanges)(nil),                     // 33: varve.namespace.SourceRanges
+	(*Refusal)(nil),                          // 34: varve.namespace.Refusal
+	(*Query)(nil),                            // 35: varve.namespace.Query
+	(*Review)(nil),                           // 36: varve.namespace.Review
+	(*Reviewed)(nil),                         // 37: varve.namespace.Reviewed
+	(*CheckDate)(nil),                        // 38: varve.namespace.CheckDate
+	(*ListHeld)(nil),                         // 39: varve.namespace.ListHeld
+	(*Held)(nil),                             // 40: varve.namespace.Held
+	(*Locate)(nil),                           // 41: varve.namespace.Locate
+	(*LocateMany)(nil),                       // 42: varve.namespace.LocateMany
+	(*List)(nil),                             // 43: varve.namespace.List
+	(*Log)(nil),                              // 44: varve.namespace.Log
+	(*Diff)(nil),                             // 45: varve.namespace.Diff
+	(*Find)(nil),                             // 46: varve.namespace.Find
+	(*ListReferences)(nil),                   // 47: varve.namespace.ListReferences
+	(*References)(nil),                       // 48: varve.namespace.References
+	(*ListTransactions)(nil),                 // 49: varve.namespace.ListTransactions
+	(*Judge)(nil),                            // 50: varve.namespace.Judge
+	(*Survey)(nil),                           // 51: varve.namespace.Survey
+	(*PreviousCopies)(nil),                   // 52: varve.namespace.PreviousCopies
+	(*PackOffset)(nil),                       // 53: varve.namespace.PackOffset
+	(*Weak)(nil),                             // 54: varve.namespace.Weak
+	(*Recodable)(nil),                        // 55: varve.namespace.Recodable
+	(*Recodables)(nil),                       // 56: varve.namespace.Recodables
+	(*Inspect)(nil),                          // 57: varve.namespace.Inspect
+	(*Inspection)(nil),                       // 58: varve.namespace.Inspection
+	(*Need)(nil),                             // 59: varve.namespace.Need
+	(*TakeInventory)(nil),                    // 60: varve.namespace.TakeInventory
+	(*Inventory)(nil),                        // 61: varve.namespace.Inventory
+	(*Inventories)(nil),                      // 62: varve.namespace.Inventories
+	(*Describe)(nil),                         // 63: varve.namespace.Describe
+	(*ListSnapshots)(nil),                    // 64: varve.namespace.ListSnapshots
+	(*Census)(nil),                           // 65: varve.namespace.Census
+	(*Answer)(nil),                           // 66: varve.namespace.Answer
+	(*Located)(nil),                          // 67: varve.namespace.Located
+	(*Counted)(nil),                          // 68: varve.namespace.Counted
+	(*FindCall)(nil),                         // 69: varve.namespace.FindCall
+	(*Review_Guard)(nil),                     // 70: varve.namespace.Review.Guard
+	(*PreviousCopies_Found)(nil),             // 71: varve.namespace.PreviousCopies.Found
+	nil,                                      // 72: varve.namespace.Inspection.CountsEntry
+	nil,                                      // 73: varve.namespace.TakeInventory.CheckedEntry
+	(*varvepb.Settings)(nil),                 // 74: varve.v1.Settings
+	(*varvepb.RequestId)(nil),                // 75: varve.v1.RequestId
+	(*varvepb.Recovery)(nil),                 // 76: varve.v1.Recovery
+	(*Turn)(nil),                             // 77: varve.namespace.Turn
+	(*blockpb.Pack)(nil),                     // 78: varve.block.Pack
+	(*varvepb.CommitOptions)(nil),            // 79: varve.v1.CommitOptions
+	(*varvepb.Error)(nil),                    // 80: varve.v1.Error
+	(*Attempt)(nil),                          // 81: varve.namespace.Attempt
+	(*varvepb.ImportRequest)(nil),            // 82: varve.v1.ImportRequest
+	(Transaction_Kind)(0),                    // 83: varve.namespace.Transaction.Kind
+	(*Upload)(nil),                           // 84: varve.namespace.Upload
+	(*blockpb.PackId)(nil),                   // 85: varve.block.PackId
+	(*blockpb.Shard)(nil),                    // 86: varve.block.Shard
+	(*varvepb.Change)(nil),                   // 87: varve.v1.Change
+	(*blockpb.Block)(nil),                    // 88: varve.block.Block
+	(*Object)(nil),                           // 89: varve.namespace.Object
+	(Reuse)(0),                               // 90: varve.namespace.Reuse
+	(*Store)(nil),                            // 91: varve.namespace.Store
+	(*varvepb.Outcome)(nil),                  // 92: varve.v1.Outcome
+	(*Lease)(nil),                            // 93: varve.namespace.Lease
+	(*Header)(nil),                           // 94: varve.namespace.Header
+	(*varvepb.Scheme)(nil),                   // 95: varve.v1.Scheme
+	(*varvepb.ListLostRequest)(nil),          // 96: varve.v1.ListLostRequest
+	(*ListObjects)(nil),                      // 97: varve.namespace.ListObjects
+	(*ListParts)(nil),                        // 98: varve.namespace.ListParts
+	(*ListUploads)(nil),                      // 99: varve.namespace.ListUploads
+	(*varvepb.FeedRequest)(nil),              // 100: varve.v1.FeedRequest
+	(*varvepb.FeedKeysRequest)(nil),          // 101: varve.v1.FeedKeysRequest
+	(*StagedCommit)(nil),                     // 102: varve.namespace.StagedCommit
+	(*varvepb.Contested)(nil),                // 103: varve.v1.Contested
+	(Detail)(0),                              // 104: varve.namespace.Detail
+	(*varvepb.ListResponse)(nil),             // 105: varve.v1.ListResponse
+	(*varvepb.Namespace)(nil),                // 106: varve.v1.Namespace
+	(*varvepb.ListSnapshotsResponse)(nil),    // 107: varve.v1.ListSnapshotsResponse
+	(*varvepb.LogResponse)(nil),              // 108: varve.v1.LogResponse
+	(*varvepb.DiffResponse)(nil),             // 109: varve.v1.DiffResponse
+	(*varvepb.ListTransactionsResponse)(nil), // 110: varve.v1.ListTransactionsResponse
+	(*blockpb.Place)(nil),                    // 111: varve.block.Place
+	(*varvepb.ListLostResponse)(nil),         // 112: varve.v1.ListLostResponse
+	(*Listing)(nil),                          // 113: varve.namespace.Listing
+	(*Key)(nil),                              // 114: varve.namespace.Key
+	(*varvepb.FeedResponse)(nil),             // 115: varve.v1.FeedResponse
+	(*varvepb.UsedKeys)(nil),                 // 116: varve.v1.UsedKeys
+	(*varvepb.File)(nil),                     // 117: varve.v1.File
+	(*varvepb.OpenTransactions)(nil),         // 118: varve.v1.OpenTransactions
 }
 var file_namespacepb_commands_proto_depIdxs = []int32{
-	73,  // 0: varve.namespace.Entry.first_settings:type_name -> varve.v1.Settings
-	74,  // 1: varve.namespace.Command.request:type_name -> varve.v1.RequestId
-	27,  // 2: varve.namespace.Command.also_reserve:type_name -> varve.namespace.Reserve
-	28,  // 3: varve.namespace.Command.also_end:type_name -> varve.namespace.EndLease
-	73,  // 4: varve.namespace.Command.if_retention:type_name -> varve.v1.Settings
-	4,   // 5: varve.namespace.Command.commit:type_name -> varve.namespace.Commit
-	22,  // 6: varve.namespace.Command.settle:type_name -> varve.namespace.Settle
-	25,  // 7: varve.namespace.Command.create_snapshot:type_name -> varve.namespace.CreateSnapshot
-	26,  // 8: varve.namespace.Command.delete_snapshot:type_name -> varve.namespace.DeleteSnapshot
-	73,  // 9: varve.namespace.Command.configure:type_name -> varve.v1.Settings
-	8,   // 10: varve.namespace.Command.commit_transaction:type_name -> varve.namespace.CommitTransaction
-	6,   // 11: varve.namespace.Command.import:type_name -> varve.namespace.Import
-	7,   // 12: varve.namespace.Command.begin:type_name -> varve.namespace.Begin
-	11,  // 13: varve.namespace.Command.abort:type_name -> varve.namespace.Abort
-	27,  // 14: varve.namespace.Command.reserve:type_name -> varve.namespace.Reserve
-	28,  // 15: varve.namespace.Command.end_lease:type_name -> varve.namespace.EndLease
-	29,  // 16: varve.namespace.Command.tell_stores:type_name -> varve.namespace.TellStores
-	30,  // 17: varve.namespace.Command.seal:type_name -> varve.namespace.Seal
-	10,  // 18: varve.namespace.Command.renew:type_name -> varve.namespace.Renew
-	12,  // 19: varve.namespace.Command.advance:type_name -> varve.namespace.Advance
-	13,  // 20: varve.namespace.Command.swap:type_name -> varve.namespace.Swap
-	14,  // 21: varve.namespace.Command.repair:type_name -> varve.namespace.Repair
-	16,  // 22: varve.namespace.Command.report:type_name -> varve.namespace.Report
-	17,  // 23: varve.namespace.Command.mended:type_name -> varve.namespace.Mended
-	20,  // 24: varve.namespace.Command.checked:type_name -> varve.namespace.Checked
-	18,  // 25: varve.namespace.Command.raised:type_name -> varve.namespace.Raised
-	19,  // 26: varve.namespace.Command.release_copies:type_name -> varve.namespace.ReleaseCopies
-	9,   // 27: varve.namespace.Command.verification:type_name -> varve.namespace.Verification
-	23,  // 28: varve.namespace.Command.note_backup:type_name -> varve.namespace.NoteBackup
-	75,  // 29: varve.namespace.Command.begin_era:type_name -> varve.v1.Recovery
-	76,  // 30: varve.namespace.Command.fence:type_name -> varve.namespace.Turn
-	5,   // 31: varve.namespace.Command.batch:type_name -> varve.namespace.Batch
-	21,  // 32: varve.namespace.Commit.changes:type_name -> varve.namespace.Change
-	77,  // 33: varve.namespace.Commit.packs:type_name -> varve.block.Pack
-	78,  // 34: varve.namespace.Commit.options:type_name -> varve.v1.CommitOptions
-	79,  // 35: varve.namespace.Commit.unconfirmed:type_name -> varve.v1.Error
-	80,  // 36: varve.namespace.Commit.attempt:type_name -> varve.namespace.Attempt
-	77,  // 37: varve.namespace.Batch.packs:type_name -> varve.block.Pack
-	3,   // 38: varve.namespace.Batch.commands:type_name -> varve.namespace.Command
-	81,  // 39: varve.namespace.Import.request:type_name -> varve.v1.ImportRequest
-	79,  // 40: varve.namespace.Import.unconfirmed:type_name -> varve.v1.Error
-	82,  // 41: varve.namespace.Begin.kind:type_name -> varve.namespace.Transaction.Kind
-	83,  // 42: varve.namespace.Begin.upload:type_name -> varve.namespace.Upload
-	76,  // 43: varve.namespace.Begin.turn:type_name -> varve.namespace.Turn
-	78,  // 44: varve.namespace.CommitTransaction.options:type_name -> varve.v1.CommitOptions
-	79,  // 45: varve.namespace.CommitTransaction.unconfirmed:type_name -> varve.v1.Error
-	79,  // 46: varve.namespace.Verification.unconfirmed:type_name -> varve.v1.Error
-	77,  // 47: varve.namespace.Swap.packs:type_name -> varve.block.Pack
-	84,  // 48: varve.namespace.Swap.from:type_name -> varve.block.PackId
-	15,  // 49: varve.namespace.Repair.replacements:type_name -> varve.namespace.Replacement
-	84,  // 50: varve.namespace.Replacement.pack:type_name -> varve.block.PackId
-	85,  // 51: varve.namespace.Replacement.old:type_name -> varve.block.Shard
-	85,  // 52: varve.namespace.Replacement.new:type_name -> varve.block.Shard
-	60,  // 53: varve.namespace.Checked.stores:type_name -> varve.namespace.Inventory
-	86,  // 54: varve.namespace.Change.change:type_name -> varve.v1.Change
-	87,  // 55: varve.namespace.Change.blocks:type_name -> varve.block.Block
-	88,  // 56: varve.namespace.Change.object:type_name -> varve.namespace.Object
-	89,  // 57: varve.namespace.Change.reuse:type_name -> varve.namespace.Reuse
-	90,  // 58: varve.namespace.TellStores.stores:type_name -> varve.namespace.Store
-	76,  // 59: varve.namespace.Seal.turn:type_name -> varve.namespace.Turn
-	79,  // 60: varve.namespace.Result.error:type_name -> varve.v1.Error
-	91,  // 61: varve.namespace.Result.outcome:type_name -> varve.v1.Outcome
-	33,  // 62: varve.namespace.Result.refusals:type_name -> varve.namespace.Refusal
-	32,  // 63: varve.namespace.Result.sources:type_name -> varve.namespace.SourceRanges
-	31,  // 64: varve.namespace.Result.reserved:type_name -> varve.namespace.Result
-	92,  // 65: varve.namespace.Result.lease:type_name -> varve.namespace.Lease
-	93,  // 66: varve.namespace.Result.header:type_name -> varve.namespace.Header
-	31,  // 67: varve.namespace.Result.results:type_name -> varve.namespace.Result
-	24,  // 68: varve.namespace.Result.awaited:type_name -> varve.namespace.Awaited
-	77,  // 69: varve.namespace.SourceRanges.packs:type_name -> varve.block.Pack
-	94,  // 70: varve.namespace.Refusal.scheme:type_name -> varve.v1.Scheme
-	40,  // 71: varve.namespace.Query.locate:type_name -> varve.namespace.Locate
-	42,  // 72: varve.namespace.Query.list:type_name -> varve.namespace.List
-	62,  // 73: varve.namespace.Query.describe:type_name -> varve.namespace.Describe
-	63,  // 74: varve.namespace.Query.list_snapshots:type_name -> varve.namespace.ListSnapshots
-	64,  // 75: varve.namespace.Query.census:type_name -> varve.namespace.Census
-	43,  // 76: varve.namespace.Query.log:type_name -> varve.namespace.Log
-	44,  // 77: varve.namespace.Query.diff:type_name -> varve.namespace.Diff
-	45,  // 78: varve.namespace.Query.find:type_name -> varve.namespace.Find
-	48,  // 79: varve.namespace.Query.list_transactions:type_name -> varve.namespace.ListTransactions
-	49,  // 80: varve.namespace.Query.judge:type_name -> varve.namespace.Judge
-	50,  // 81: varve.namespace.Query.survey:type_name -> varve.namespace.Survey
-	56,  // 82: varve.namespace.Query.inspect:type_name -> varve.namespace.Inspect
-	59,  // 83: varve.namespace.Query.take_inventory:type_name -> varve.namespace.TakeInventory
-	95,  // 84: varve.namespace.Query.list_lost:type_name -> varve.v1.ListLostRequest
-	96,  // 85: varve.namespace.Query.list_objects:type_name -> varve.namespace.ListObjects
-	97,  // 86: varve.namespace.Query.list_parts:type_name -> varve.namespace.ListParts
-	98,  // 87: varve.namespace.Query.list_uploads:type_name -> varve.namespace.ListUploads
-	38,  // 88: varve.namespace.Query.list_held:type_name -> varve.namespace.ListHeld
-	46,  // 89: varve.namespace.Query.list_references:type_name -> varve.namespace.ListReferences
-	68,  // 90: varve.namespace.Query.find_call:type_name -> varve.namespace.FindCall
-	37,  // 91: varve.namespace.Query.check_date:type_name -> varve.namespace.CheckDate
-	41,  // 92: varve.namespace.Query.locate_many:type_name -> varve.namespace.LocateMany
-	99,  // 93: varve.namespace.Query.feed:type_name -> varve.v1.FeedRequest
-	100, // 94: varve.namespace.Query.feed_keys:type_name -> varve.v1.FeedKeysRequest
-	35,  // 95: varve.namespace.Query.review:type_name -> varve.namespace.Review
-	101, // 96: varve.namespace.Review.check:type_name -> varve.namespace.StagedCommit
-	69,  // 97: varve.namespace.Review.guards:type_name -> varve.namespace.Review.Guard
-	102, // 98: varve.namespace.Reviewed.contested:type_name -> varve.v1.Contested
-	35,  // 99: varve.namespace.Reviewed.next:type_name -> varve.namespace.Review
-	77,  // 100: varve.namespace.Held.packs:type_name -> varve.block.Pack
-	51,  // 101: varve.namespace.Held.previous_copies:type_name -> varve.namespace.PreviousCopies
-	103, // 102: varve.namespace.Locate.detail:type_name -> varve.namespace.Detail
-	40,  // 103: varve.namespace.LocateMany.files:type_name -> varve.namespace.Locate
-	87,  // 104: varve.namespace.Find.blocks:type_name -> varve.block.Block
+	74,  // 0: varve.namespace.Entry.first_settings:type_name -> varve.v1.Settings
+	75,  // 1: varve.namespace.Command.request:type_name -> varve.v1.RequestId
+	28,  // 2: varve.namespace.Command.also_reserve:type_name -> varve.namespace.Reserve
+	29,  // 3: varve.namespace.Command.also_end:type_name -> varve.namespace.EndLease
+	74,  // 4: varve.namespace.Command.if_retention:type_name -> varve.v1.Settings
+	5,   // 5: varve.namespace.Command.commit:type_name -> varve.namespace.Commit
+	23,  // 6: varve.namespace.Command.settle:type_name -> varve.namespace.Settle
+	26,  // 7: varve.namespace.Command.create_snapshot:type_name -> varve.namespace.CreateSnapshot
+	27,  // 8: varve.namespace.Command.delete_snapshot:type_name -> varve.namespace.DeleteSnapshot
+	74,  // 9: varve.namespace.Command.configure:type_name -> varve.v1.Settings
+	9,   // 10: varve.namespace.Command.commit_transaction:type_name -> varve.namespace.CommitTransaction
+	7,   // 11: varve.namespace.Command.import:type_name -> varve.namespace.Import
+	8,   // 12: varve.namespace.Command.begin:type_name -> varve.namespace.Begin
+	12,  // 13: varve.namespace.Command.abort:type_name -> varve.namespace.Abort
+	28,  // 14: varve.namespace.Command.reserve:type_name -> varve.namespace.Reserve
+	29,  // 15: varve.namespace.Command.end_lease:type_name -> varve.namespace.EndLease
+	30,  // 16: varve.namespace.Command.tell_stores:type_name -> varve.namespace.TellStores
+	31,  // 17: varve.namespace.Command.seal:type_name -> varve.namespace.Seal
+	11,  // 18: varve.namespace.Command.renew:type_name -> varve.namespace.Renew
+	13,  // 19: varve.namespace.Command.advance:type_name -> varve.namespace.Advance
+	14,  // 20: varve.namespace.Command.swap:type_name -> varve.namespace.Swap
+	15,  // 21: varve.namespace.Command.repair:type_name -> varve.namespace.Repair
+	17,  // 22: varve.namespace.Command.report:type_name -> varve.namespace.Report
+	18,  // 23: varve.namespace.Command.mended:type_name -> varve.namespace.Mended
+	21,  // 24: varve.namespace.Command.checked:type_name -> varve.namespace.Checked
+	19,  // 25: varve.namespace.Command.raised:type_name -> varve.namespace.Raised
+	20,  // 26: varve.namespace.Command.release_copies:type_name -> varve.namespace.ReleaseCopies
+	10,  // 27: varve.namespace.Command.verification:type_name -> varve.namespace.Verification
+	24,  // 28: varve.namespace.Command.note_backup:type_name -> varve.namespace.NoteBackup
+	76,  // 29: varve.namespace.Command.begin_era:type_name -> varve.v1.Recovery
+	77,  // 30: varve.namespace.Command.fence:type_name -> varve.namespace.Turn
+	6,   // 31: varve.namespace.Command.batch:type_name -> varve.namespace.Batch
+	22,  // 32: varve.namespace.Commit.changes:type_name -> varve.namespace.Change
+	78,  // 33: varve.namespace.Commit.packs:type_name -> varve.block.Pack
+	79,  // 34: varve.namespace.Commit.options:type_name -> varve.v1.CommitOptions
+	80,  // 35: varve.namespace.Commit.unconfirmed:type_name -> varve.v1.Error
+	81,  // 36: varve.namespace.Commit.attempt:type_name -> varve.namespace.Attempt
+	78,  // 37: varve.namespace.Batch.packs:type_name -> varve.block.Pack
+	4,   // 38: varve.namespace.Batch.commands:type_name -> varve.namespace.Command
+	82,  // 39: varve.namespace.Import.request:type_name -> varve.v1.ImportRequest
+	80,  // 40: varve.namespace.Import.unconfirmed:type_name -> varve.v1.Error
+	83,  // 41: varve.namespace.Begin.kind:type_name -> varve.namespace.Transaction.Kind
+	84,  // 42: varve.namespace.Begin.upload:type_name -> varve.namespace.Upload
+	77,  // 43: varve.namespace.Begin.turn:type_name -> varve.namespace.Turn
+	79,  // 44: varve.namespace.CommitTransaction.options:type_name -> varve.v1.CommitOptions
+	80,  // 45: varve.namespace.CommitTransaction.unconfirmed:type_name -> varve.v1.Error
+	80,  // 46: varve.namespace.Verification.unconfirmed:type_name -> varve.v1.Error
+	78,  // 47: varve.namespace.Swap.packs:type_name -> varve.block.Pack
+	85,  // 48: varve.namespace.Swap.from:type_name -> varve.block.PackId
+	16,  // 49: varve.namespace.Repair.replacements:type_name -> varve.namespace.Replacement
+	85,  // 50: varve.namespace.Replacement.pack:type_name -> varve.block.PackId
+	86,  // 51: varve.namespace.Replacement.old:type_name -> varve.block.Shard
+	86,  // 52: varve.namespace.Replacement.new:type_name -> varve.block.Shard
+	61,  // 53: varve.namespace.Checked.stores:type_name -> varve.namespace.Inventory
+	87,  // 54: varve.namespace.Change.change:type_name -> varve.v1.Change
+	88,  // 55: varve.namespace.Change.blocks:type_name -> varve.block.Block
+	89,  // 56: varve.namespace.Change.object:type_name -> varve.namespace.Object
+	90,  // 57: varve.namespace.Change.reuse:type_name -> varve.namespace.Reuse
+	91,  // 58: varve.namespace.TellStores.stores:type_name -> varve.namespace.Store
+	77,  // 59: varve.namespace.Seal.turn:type_name -> varve.namespace.Turn
+	80,  // 60: varve.namespace.Result.error:type_name -> varve.v1.Error
+	92,  // 61: varve.namespace.Result.outcome:type_name -> varve.v1.Outcome
+	34,  // 62: varve.namespace.Result.refusals:type_name -> varve.namespace.Refusal
+	33,  // 63: varve.namespace.Result.sources:type_name -> varve.namespace.SourceRanges
+	32,  // 64: varve.namespace.Result.reserved:type_name -> varve.namespace.Result
+	93,  // 65: varve.namespace.Result.lease:type_name -> varve.namespace.Lease
+	94,  // 66: varve.namespace.Result.header:type_name -> varve.namespace.Header
+	32,  // 67: varve.namespace.Result.results:type_name -> varve.namespace.Result
+	25,  // 68: varve.namespace.Result.awaited:type_name -> varve.namespace.Awaited
+	78,  // 69: varve.namespace.SourceRanges.packs:type_name -> varve.block.Pack
+	95,  // 70: varve.namespace.Refusal.scheme:type_name -> varve.v1.Scheme
+	41,  // 71: varve.namespace.Query.locate:type_name -> varve.namespace.Locate
+	43,  // 72: varve.namespace.Query.list:type_name -> varve.namespace.List
+	63,  // 73: varve.namespace.Query.describe:type_name -> varve.namespace.Describe
+	64,  // 74: varve.namespace.Query.list_snapshots:type_name -> varve.namespace.ListSnapshots
+	65,  // 75: varve.namespace.Query.census:type_name -> varve.namespace.Census
+	44,  // 76: varve.namespace.Query.log:type_name -> varve.namespace.Log
+	45,  // 77: varve.namespace.Query.diff:type_name -> varve.namespace.Diff
+	46,  // 78: varve.namespace.Query.find:type_name -> varve.namespace.Find
+	49,  // 79: varve.namespace.Query.list_transactions:type_name -> varve.namespace.ListTransactions
+	50,  // 80: varve.namespace.Query.judge:type_name -> varve.namespace.Judge
+	51,  // 81: varve.namespace.Query.survey:type_name -> varve.namespace.Survey
+	57,  // 82: varve.namespace.Query.inspect:type_name -> varve.namespace.Inspect
+	60,  // 83: varve.namespace.Query.take_inventory:type_name -> varve.namespace.TakeInventory
+	96,  // 84: varve.namespace.Query.list_lost:type_name -> varve.v1.ListLostRequest
+	97,  // 85: varve.namespace.Query.list_objects:type_name -> varve.namespace.ListObjects
+	98,  // 86: varve.namespace.Query.list_parts:type_name -> varve.namespace.ListParts
+	99,  // 87: varve.namespace.Query.list_uploads:type_name -> varve.namespace.ListUploads
+	39,  // 88: varve.namespace.Query.list_held:type_name -> varve.namespace.ListHeld
+	47,  // 89: varve.namespace.Query.list_references:type_name -> varve.namespace.ListReferences
+	69,  // 90: varve.namespace.Query.find_call:type_name -> varve.namespace.FindCall
+	38,  // 91: varve.namespace.Query.check_date:type_name -> varve.namespace.CheckDate
+	42,  // 92: varve.namespace.Query.locate_many:type_name -> varve.namespace.LocateMany
+	100, // 93: varve.namespace.Query.feed:type_name -> varve.v1.FeedRequest
+	101, // 94: varve.namespace.Query.feed_keys:type_name -> varve.v1.FeedKeysRequest
+	36,  // 95: varve.namespace.Query.review:type_name -> varve.namespace.Review
+	102, // 96: varve.namespace.Review.check:type_name -> varve.namespace.StagedCommit
+	70,  // 97: varve.namespace.Review.guards:type_name -> varve.namespace.Review.Guard
+	103, // 98: varve.namespace.Reviewed.contested:type_name -> varve.v1.Contested
+	36,  // 99: varve.namespace.Reviewed.next:type_name -> varve.namespace.Review
+	78,  // 100: varve.namespace.Held.packs:type_name -> varve.block.Pack
+	52,  // 101: varve.namespace.Held.previous_copies:type_name -> varve.namespace.PreviousCopies
+	104, // 102: varve.namespace.Locate.detail:type_name -> varve.namespace.Detail
+	41,  // 103: varve.namespace.LocateMany.files:type_name -> varve.namespace.Locate
+	88,  // 104: varve.namespace.Find.blocks:type_name -> varve.block.Block
 	1,   // 105: varve.namespace.ListReferences.of:type_name -> varve.namespace.ListReferences.Of
-	21,  // 106: varve.namespace.ListReferences.changes:type_name -> varve.namespace.Change
-	74,  // 107: varve.namespace.ListReferences.request:type_name -> varve.v1.RequestId
-	84,  // 108: varve.namespace.ListReferences.from_pack:type_name -> varve.block.PackId
-	84,  // 109: varve.namespace.ListReferences.previous_copies_of:type_name -> varve.block.PackId
-	77,  // 110: varve.namespace.References.packs:type_name -> varve.block.Pack
-	21,  // 111: varve.namespace.References.jobs:type_name -> varve.namespace.Change
-	84,  // 112: varve.namespace.References.from_pack:type_name -> varve.block.PackId
-	77,  // 113: varve.namespace.References.previous_copies:type_name -> varve.block.Pack
-	84,  // 114: varve.namespace.Survey.skip:type_name -> varve.block.PackId
-	54,  // 115: varve.namespace.Survey.recodable:type_name -> varve.namespace.Recodable
-	52,  // 116: varve.namespace.Survey.weak:type_name -> varve.namespace.PackOffset
-	70,  // 117: varve.namespace.PreviousCopies.found:type_name -> varve.namespace.PreviousCopies.Found
-	77,  // 118: varve.namespace.PreviousCopies.successors:type_name -> varve.block.Pack
-	73,  // 119: varve.namespace.PreviousCopies.settings:type_name -> varve.v1.Settings
-	84,  // 120: varve.namespace.PackOffset.pack:type_name -> varve.block.PackId
-	94,  // 121: varve.namespace.Weak.schemes:type_name -> varve.v1.Scheme
-	52,  // 122: varve.namespace.Weak.next:type_name -> varve.namespace.PackOffset
-	73,  // 123: varve.namespace.Weak.settings:type_name -> varve.v1.Settings
-	84,  // 124: varve.namespace.Recodable.from_pack:type_name -> varve.block.PackId
-	84,  // 125: varve.namespace.Recodable.runt:type_name -> varve.block.PackId
-	73,  // 126: varve.namespace.Recodables.settings:type_name -> varve.v1.Settings
-	58,  // 127: varve.namespace.Inspection.needs:type_name -> varve.namespace.Need
-	71,  // 128: varve.namespace.Inspection.counts:type_name -> varve.namespace.Inspection.CountsEntry
-	77,  // 129: varve.namespace.Need.pack:type_name -> varve.block.Pack
-	72,  // 130: varve.namespace.TakeInventory.checked:type_name -> varve.namespace.TakeInventory.CheckedEntry
-	60,  // 131: varve.namespace.Inventories.stores:type_name -> varve.namespace.Inventory
-	90,  // 132: varve.namespace.Census.stores:type_name -> varve.namespace.Store
-	79,  // 133: varve.namespace.Answer.error:type_name -> varve.v1.Error
-	66,  // 134: varve.namespace.Answer.located:type_name -> varve.namespace.Located
-	104, // 135: varve.namespace.Answer.listing:type_name -> varve.v1.ListResponse
-	105, // 136: varve.namespace.Answer.description:type_name -> varve.v1.Namespace
-	106, // 137: varve.namespace.Answer.snapshots:type_name -> varve.v1.ListSnapshotsResponse
-	67,  // 138: varve.namespace.Answer.counted:type_name -> varve.namespace.Counted
-	107, // 139: varve.namespace.Answer.log:type_name -> varve.v1.LogResponse
-	108, // 140: varve.namespace.Answer.diff:type_name -> varve.v1.DiffResponse
-	109, // 141: varve.namespace.Answer.transactions:type_name -> varve.v1.ListTransactionsResponse
-	0,   // 142: varve.namespace.Answer.verdicts:type_name -> varve.namespace.Verdict
-	51,  // 143: varve.namespace.Answer.previous_copies:type_name -> varve.namespace.PreviousCopies
-	110, // 144: varve.namespace.Answer.places:type_name -> varve.block.Place
-	57,  // 145: varve.namespace.Answer.inspection:type_name -> varve.namespace.Inspection
-	61,  // 146: varve.namespace.Answer.inventories:type_name -> varve.namespace.Inventories
-	111, // 147: varve.namespace.Answer.lost:type_name -> varve.v1.ListLostResponse
-	55,  // 148: varve.namespace.Answer.recodables:type_name -> varve.namespace.Recodables
-	112, // 149: varve.namespace.Answer.objects:type_name -> varve.namespace.Listing
-	53,  // 150: varve.namespace.Answer.weak:type_name -> varve.namespace.Weak
-	39,  // 151: varve.namespace.Answer.held:type_name -> varve.namespace.Held
-	47,  // 152: varve.namespace.Answer.references:type_name -> varve.namespace.References
-	113, // 153: varve.namespace.Answer.call:type_name -> varve.namespace.Key
-	66,  // 154: varve.namespace.Answer.many:type_name -> varve.namespace.Located
-	24,  // 155: varve.namespace.Answer.awaited:type_name -> varve.namespace.Awaited
-	114, // 156: varve.namespace.Answer.feed:type_name -> varve.v1.FeedResponse
-	115, // 157: varve.namespace.Answer.used_keys:type_name -> varve.v1.UsedKeys
-	36,  // 158: varve.namespace.Answer.reviewed:type_name -> varve.namespace.Reviewed
-	116, // 159: varve.namespace.Located.file:type_name -> varve.v1.File
-	110, // 160: varve.namespace.Located.places:type_name -> varve.block.Place
-	88,  // 161: varve.namespace.Located.object:type_name -> varve.namespace.Object
-	87,  // 162: varve.namespace.Located.blocks:type_name -> varve.block.Block
-	110, // 163: varve.namespace.Located.previous_copies:type_name -> varve.block.Place
-	79,  // 164: varve.namespace.Located.error:type_name -> varve.v1.Error
-	94,  // 165: varve.namespace.Counted.held_widest:type_name -> varve.v1.Scheme
-	73,  // 166: varve.namespace.Counted.settings:type_name -> varve.v1.Settings
-	94,  // 167: varve.namespace.Counted.schemes:type_name -> varve.v1.Scheme
-	117, // 168: varve.namespace.Counted.largest_holder:type_name -> varve.v1.OpenTransactions
-	80,  // 169: varve.namespace.FindCall.attempt:type_name -> varve.namespace.Attempt
-	110, // 170: varve.namespace.PreviousCopies.Found.places:type_name -> varve.block.Place
-	171, // [171:171] is the sub-list for method output_type
-	171, // [171:171] is the sub-list for method input_type
-	171, // [171:171] is the sub-list for extension type_name
-	171, // [171:171] is the sub-list for extension extendee
-	0,   // [0:171] is the sub-list for field type_name
+	22,  // 106: varve.namespace.ListReferences.changes:type_name -> varve.namespace.Change
+	75,  // 107: varve.namespace.ListReferences.request:type_name -> varve.v1.RequestId
+	85,  // 108: varve.namespace.ListReferences.from_pack:type_name -> varve.block.PackId
+	85,  // 109: varve.namespace.ListReferences.previous_copies_of:type_name -> varve.block.PackId
+	78,  // 110: varve.namespace.References.packs:type_name -> varve.block.Pack
+	22,  // 111: varve.namespace.References.jobs:type_name -> varve.namespace.Change
+	85,  // 112: varve.namespace.References.from_pack:type_name -> varve.block.PackId
+	78,  // 113: varve.namespace.References.previous_copies:type_name -> varve.block.Pack
+	85,  // 114: varve.namespace.Survey.skip:type_name -> varve.block.PackId
+	55,  // 115: varve.namespace.Survey.recodable:type_name -> varve.namespace.Recodable
+	53,  // 116: varve.namespace.Survey.weak:type_name -> varve.namespace.PackOffset
+	71,  // 117: varve.namespace.PreviousCopies.found:type_name -> varve.namespace.PreviousCopies.Found
+	78,  // 118: varve.namespace.PreviousCopies.successors:type_name -> varve.block.Pack
+	74,  // 119: varve.namespace.PreviousCopies.settings:type_name -> varve.v1.Settings
+	85,  // 120: varve.namespace.PackOffset.pack:type_name -> varve.block.PackId
+	95,  // 121: varve.namespace.Weak.schemes:type_name -> varve.v1.Scheme
+	53,  // 122: varve.namespace.Weak.next:type_name -> varve.namespace.PackOffset
+	74,  // 123: varve.namespace.Weak.settings:type_name -> varve.v1.Settings
+	85,  // 124: varve.namespace.Recodable.from_pack:type_name -> varve.block.PackId
+	85,  // 125: varve.namespace.Recodable.runt:type_name -> varve.block.PackId
+	74,  // 126: varve.namespace.Recodables.settings:type_name -> varve.v1.Settings
+	2,   // 127: varve.namespace.Inspect.settled:type_name -> varve.namespace.Inspect.Settled
+	59,  // 128: varve.namespace.Inspection.needs:type_name -> varve.namespace.Need
+	72,  // 129: varve.namespace.Inspection.counts:type_name -> varve.namespace.Inspection.CountsEntry
+	78,  // 130: varve.namespace.Need.pack:type_name -> varve.block.Pack
+	73,  // 131: varve.namespace.TakeInventory.checked:type_name -> varve.namespace.TakeInventory.CheckedEntry
+	61,  // 132: varve.namespace.Inventories.stores:type_name -> varve.namespace.Inventory
+	91,  // 133: varve.namespace.Census.stores:type_name -> varve.namespace.Store
+	80,  // 134: varve.namespace.Answer.error:type_name -> varve.v1.Error
+	67,  // 135: varve.namespace.Answer.located:type_name -> varve.namespace.Located
+	105, // 136: varve.namespace.Answer.listing:type_name -> varve.v1.ListResponse
+	106, // 137: varve.namespace.Answer.description:type_name -> varve.v1.Namespace
+	107, // 138: varve.namespace.Answer.snapshots:type_name -> varve.v1.ListSnapshotsResponse
+	68,  // 139: varve.namespace.Answer.counted:type_name -> varve.namespace.Counted
+	108, // 140: varve.namespace.Answer.log:type_name -> varve.v1.LogResponse
+	109, // 141: varve.namespace.Answer.diff:type_name -> varve.v1.DiffResponse
+	110, // 142: varve.namespace.Answer.transactions:type_name -> varve.v1.ListTransactionsResponse
+	0,   // 143: varve.namespace.Answer.verdicts:type_name -> varve.namespace.Verdict
+	52,  // 144: varve.namespace.Answer.previous_copies:type_name -> varve.namespace.PreviousCopies
+	111, // 145: varve.namespace.Answer.places:type_name -> varve.block.Place
+	58,  // 146: varve.namespace.Answer.inspection:type_name -> varve.namespace.Inspection
+	62,  // 147: varve.namespace.Answer.inventories:type_name -> varve.namespace.Inventories
+	112, // 148: varve.namespace.Answer.lost:type_name -> varve.v1.ListLostResponse
+	56,  // 149: varve.namespace.Answer.recodables:type_name -> varve.namespace.Recodables
+	113, // 150: varve.namespace.Answer.objects:type_name -> varve.namespace.Listing
+	54,  // 151: varve.namespace.Answer.weak:type_name -> varve.namespace.Weak
+	40,  // 152: varve.namespace.Answer.held:type_name -> varve.namespace.Held
+	48,  // 153: varve.namespace.Answer.references:type_name -> varve.namespace.References
+	114, // 154: varve.namespace.Answer.call:type_name -> varve.namespace.Key
+	67,  // 155: varve.namespace.Answer.many:type_name -> varve.namespace.Located
+	25,  // 156: varve.namespace.Answer.awaited:type_name -> varve.namespace.Awaited
+	115, // 157: varve.namespace.Answer.feed:type_name -> varve.v1.FeedResponse
+	116, // 158: varve.namespace.Answer.used_keys:type_name -> varve.v1.UsedKeys
+	37,  // 159: varve.namespace.Answer.reviewed:type_name -> varve.namespace.Reviewed
+	117, // 160: varve.namespace.Located.file:type_name -> varve.v1.File
+	111, // 161: varve.namespace.Located.places:type_name -> varve.block.Place
+	89,  // 162: varve.namespace.Located.object:type_name -> varve.namespace.Object
+	88,  // 163: varve.namespace.Located.blocks:type_name -> varve.block.Block
+	111, // 164: varve.namespace.Located.previous_copies:type_name -> varve.block.Place
+	80,  // 165: varve.namespace.Located.error:type_name -> varve.v1.Error
+	95,  // 166: varve.namespace.Counted.held_widest:type_name -> varve.v1.Scheme
+	74,  // 167: varve.namespace.Counted.settings:type_name -> varve.v1.Settings
+	95,  // 168: varve.namespace.Counted.schemes:type_name -> varve.v1.Scheme
+	118, // 169: varve.namespace.Counted.largest_holder:type_name -> varve.v1.OpenTransactions
+	81,  // 170: varve.namespace.FindCall.attempt:type_name -> varve.namespace.Attempt
+	111, // 171: varve.namespace.PreviousCopies.Found.places:type_name -> varve.block.Place
+	172, // [172:172] is the sub-list for method output_type
+	172, // [172:172] is the sub-list for method input_type
+	172, // [172:172] is the sub-list for extension type_name
+	172, // [172:172] is the sub-list for extension extendee
+	0,   // [0:172] is the sub-list for field type_name
 }
 
 func init() { file_namespacepb_commands_proto_init() }
@@ -7592,7 +7679,7 @@ func file_namespacepb_commands_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_namespacepb_commands_proto_rawDesc), len(file_namespacepb_commands_proto_rawDesc)),
-			NumEnums:      2,
+			NumEnums:      3,
 			NumMessages:   71,
 			NumExtensions: 0,
 			NumServices:   0,

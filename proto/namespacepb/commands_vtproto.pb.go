@@ -1593,6 +1593,7 @@ func (m *ListHeld) CloneVT() *ListHeld {
 		return (*ListHeld)(nil)
 	}
 	r := new(ListHeld)
+	r.Limit = m.Limit
 	r.Node = m.Node
 	r.LoggedAfter = m.LoggedAfter
 	if rhs := m.From; rhs != nil {
@@ -2227,6 +2228,7 @@ func (m *Inspect) CloneVT() *Inspect {
 	r.MostRank = m.MostRank
 	r.Limit = m.Limit
 	r.MostBytes = m.MostBytes
+	r.Settled = m.Settled
 	if rhs := m.From; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2304,6 +2306,11 @@ func (m *Need) CloneVT() *Need {
 		tmpContainer := make([]bool, len(rhs))
 		copy(tmpContainer, rhs)
 		r.Live = tmpContainer
+	}
+	if rhs := m.From; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.From = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -6867,6 +6874,13 @@ func (m *ListHeld) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xfa
 	}
+	if m.Limit != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Limit))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.LoggedAfter != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LoggedAfter))
 		i--
@@ -8578,6 +8592,13 @@ func (m *Inspect) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Settled != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Settled))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.MostBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MostBytes))
 		i--
@@ -8719,6 +8740,15 @@ func (m *Need) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.From) > 0 {
+		i -= len(m.From)
+		copy(dAtA[i:], m.From)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.From)))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0x8a
 	}
 	if len(m.Live) > 0 {
 		for iNdEx := len(m.Live) - 1; iNdEx >= 0; iNdEx-- {
@@ -12008,6 +12038,9 @@ func (m *ListHeld) SizeVT() (n int) {
 	if m.LoggedAfter != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LoggedAfter))
 	}
+	if m.Limit != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Limit))
+	}
 	if len(m.MoreNodes) > 0 {
 		l = 0
 		for _, e := range m.MoreNodes {
@@ -12706,6 +12739,9 @@ func (m *Inspect) SizeVT() (n int) {
 	if m.MostBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MostBytes))
 	}
+	if m.Settled != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Settled))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -12778,6 +12814,10 @@ func (m *Need) SizeVT() (n int) {
 	}
 	if len(m.Live) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Live))) + len(m.Live)*1
+	}
+	l = len(m.From)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -22100,6 +22140,25 @@ func (m *ListHeld) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 145:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Limit", wireType)
+			}
+			m.Limit = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Limit |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 175:
 			if wireType == 0 {
 				var v uint32
@@ -26166,6 +26225,25 @@ func (m *Inspect) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 145:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Settled", wireType)
+			}
+			m.Settled = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Settled |= Inspect_Settled(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -26721,6 +26799,40 @@ func (m *Need) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Live", wireType)
 			}
+		case 145:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field From", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.From = append(m.From[:0], dAtA[iNdEx:postIndex]...)
+			if m.From == nil {
+				m.From = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

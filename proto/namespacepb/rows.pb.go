@@ -3805,6 +3805,8 @@ type Store struct {
 	Draining     bool   `protobuf:"varint,9,opt,name=draining,proto3" json:"draining,omitempty"`
 	Crashes      uint64 `protobuf:"varint,10,opt,name=crashes,proto3" json:"crashes,omitempty"`
 	Cell         uint32 `protobuf:"varint,14,opt,name=cell,proto3" json:"cell,omitempty"`
+	// From level 3.
+	Maintenance bool `protobuf:"varint,145,opt,name=maintenance,proto3" json:"maintenance,omitempty"`
 	// The log sets the rest itself. The entry that told it of this incarnation:
 	JoinedIndex uint64 `protobuf:"varint,11,opt,name=joined_index,json=joinedIndex,proto3" json:"joined_index,omitempty"`
 	// The entry that told it of the last crash, until its rows have been checked against the store.
@@ -3924,6 +3926,13 @@ func (x *Store) GetCell() uint32 {
 		return x.Cell
 	}
 	return 0
+}
+
+func (x *Store) GetMaintenance() bool {
+	if x != nil {
+		return x.Maintenance
+	}
+	return false
 }
 
 func (x *Store) GetJoinedIndex() uint64 {
@@ -4707,7 +4716,7 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\x05error\x18\x03 \x01(\v2\x0f.varve.v1.ErrorR\x05error\x129\n" +
 	"\tcompleted\x18n \x01(\v2\x1b.varve.namespace.CompletionR\tcompleted\x12\x1c\n" +
 	"\tbranch_id\x18\xc9\x04 \x01(\x04R\bbranchId\x12$\n" +
-	"\x0erests_until_ms\x18\x04 \x01(\x04R\frestsUntilMs\"\xb1\x03\n" +
+	"\x0erests_until_ms\x18\x04 \x01(\x04R\frestsUntilMs\"\xd4\x03\n" +
 	"\x05Store\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\rR\vincarnation\x12\x12\n" +
@@ -4721,6 +4730,7 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\acrashes\x18\n" +
 	" \x01(\x04R\acrashes\x12\x12\n" +
 	"\x04cell\x18\x0e \x01(\rR\x04cell\x12!\n" +
+	"\vmaintenance\x18\x91\x01 \x01(\bR\vmaintenance\x12!\n" +
 	"\fjoined_index\x18\v \x01(\x04R\vjoinedIndex\x12\x1f\n" +
 	"\vcrash_index\x18\f \x01(\x04R\n" +
 	"crashIndex\x12!\n" +

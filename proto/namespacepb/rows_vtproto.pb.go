@@ -1206,6 +1206,7 @@ func (m *Store) CloneVT() *Store {
 	r.Draining = m.Draining
 	r.Crashes = m.Crashes
 	r.Cell = m.Cell
+	r.Maintenance = m.Maintenance
 	r.JoinedIndex = m.JoinedIndex
 	r.CrashIndex = m.CrashIndex
 	r.JoinedAmong = m.JoinedAmong
@@ -5005,6 +5006,18 @@ func (m *Store) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Maintenance {
+		i--
+		if m.Maintenance {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.Used {
 		i--
 		if m.Used {
@@ -6975,6 +6988,9 @@ func (m *Store) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Layouts))
 	}
 	if m.Used {
+		n += 3
+	}
+	if m.Maintenance {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -16460,6 +16476,26 @@ func (m *Store) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Used = bool(v != 0)
+		case 145:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Maintenance", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Maintenance = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -38,7 +38,9 @@ type Put struct {
 	// The shards are written so that larger ones can be erased, and may use a part of the disk's reserve.
 	MakesRoom bool `protobuf:"varint,85,opt,name=makes_room,json=makesRoom,proto3" json:"makes_room,omitempty"`
 	// A store.Life: how long the shards are likely to stay. Only those of one life share a segment.
-	Life          uint32 `protobuf:"varint,7,opt,name=life,proto3" json:"life,omitempty"`
+	Life uint32 `protobuf:"varint,7,opt,name=life,proto3" json:"life,omitempty"`
+	// From level 3. The shards take the place of lost ones, and may use the room that is kept for repair.
+	Repairs       bool `protobuf:"varint,145,opt,name=repairs,proto3" json:"repairs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -113,6 +115,13 @@ func (x *Put) GetLife() uint32 {
 		return x.Life
 	}
 	return 0
+}
+
+func (x *Put) GetRepairs() bool {
+	if x != nil {
+		return x.Repairs
+	}
+	return false
 }
 
 // Receipt says that the shard is synced.
@@ -311,10 +320,12 @@ func (x *Pieces) GetData() []byte {
 
 // List asks for shards in order of name, from this one inclusive.
 type List struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Format        uint32                 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
-	Name          []byte                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	Limit         uint32                 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Format uint32                 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
+	Name   []byte                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Limit  uint32                 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	// From level 3. A shard that a listing of the store's folders shows is not opened.
+	Listed        *ListingAge `protobuf:"bytes,145,opt,name=listed,proto3" json:"listed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -370,6 +381,58 @@ func (x *List) GetLimit() uint32 {
 	return 0
 }
 
+func (x *List) GetListed() *ListingAge {
+	if x != nil {
+		return x.Listed
+	}
+	return nil
+}
+
+// ListingAge is how long ago a listing of a store's folders may have ended.
+type ListingAge struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ms            uint64                 `protobuf:"varint,1,opt,name=ms,proto3" json:"ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListingAge) Reset() {
+	*x = ListingAge{}
+	mi := &file_storepb_store_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListingAge) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListingAge) ProtoMessage() {}
+
+func (x *ListingAge) ProtoReflect() protoreflect.Message {
+	mi := &file_storepb_store_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListingAge.ProtoReflect.Descriptor instead.
+func (*ListingAge) Descriptor() ([]byte, []int) {
+	return file_storepb_store_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ListingAge) GetMs() uint64 {
+	if x != nil {
+		return x.Ms
+	}
+	return 0
+}
+
 // Listing answers List. It is shorter than the limit only if the store has no more.
 type Listing struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -381,7 +444,7 @@ type Listing struct {
 
 func (x *Listing) Reset() {
 	*x = Listing{}
-	mi := &file_storepb_store_proto_msgTypes[5]
+	mi := &file_storepb_store_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -393,7 +456,7 @@ func (x *Listing) String() string {
 func (*Listing) ProtoMessage() {}
 
 func (x *Listing) ProtoReflect() protoreflect.Message {
-	mi := &file_storepb_store_proto_msgTypes[5]
+	mi := &file_storepb_store_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -406,7 +469,7 @@ func (x *Listing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Listing.ProtoReflect.Descriptor instead.
 func (*Listing) Descriptor() ([]byte, []int) {
-	return file_storepb_store_proto_rawDescGZIP(), []int{5}
+	return file_storepb_store_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Listing) GetFormat() uint32 {
@@ -432,14 +495,16 @@ type Lacks struct {
 	// A shard that the store has found corrupt counts as lacking.
 	Sound bool `protobuf:"varint,65,opt,name=sound,proto3" json:"sound,omitempty"`
 	// With `sound`, none or a Span for each name, as two numbers: a range that the store reads, and checks against its sums, before it answers.
-	Spans         []uint32 `protobuf:"varint,66,rep,packed,name=spans,proto3" json:"spans,omitempty"`
+	Spans []uint32 `protobuf:"varint,66,rep,packed,name=spans,proto3" json:"spans,omitempty"`
+	// From level 3, and not with `sound`. As in List, unless a crash has put the shard in doubt.
+	Listed        *ListingAge `protobuf:"bytes,145,opt,name=listed,proto3" json:"listed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Lacks) Reset() {
 	*x = Lacks{}
-	mi := &file_storepb_store_proto_msgTypes[6]
+	mi := &file_storepb_store_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -451,7 +516,7 @@ func (x *Lacks) String() string {
 func (*Lacks) ProtoMessage() {}
 
 func (x *Lacks) ProtoReflect() protoreflect.Message {
-	mi := &file_storepb_store_proto_msgTypes[6]
+	mi := &file_storepb_store_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -464,7 +529,7 @@ func (x *Lacks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lacks.ProtoReflect.Descriptor instead.
 func (*Lacks) Descriptor() ([]byte, []int) {
-	return file_storepb_store_proto_rawDescGZIP(), []int{6}
+	return file_storepb_store_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Lacks) GetFormat() uint32 {
@@ -495,6 +560,13 @@ func (x *Lacks) GetSpans() []uint32 {
 	return nil
 }
 
+func (x *Lacks) GetListed() *ListingAge {
+	if x != nil {
+		return x.Listed
+	}
+	return nil
+}
+
 type Span struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Offset        uint32                 `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"`
@@ -505,7 +577,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_storepb_store_proto_msgTypes[7]
+	mi := &file_storepb_store_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -517,7 +589,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_storepb_store_proto_msgTypes[7]
+	mi := &file_storepb_store_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -530,7 +602,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_storepb_store_proto_rawDescGZIP(), []int{7}
+	return file_storepb_store_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Span) GetOffset() uint32 {
@@ -549,16 +621,18 @@ func (x *Span) GetLength() uint32 {
 
 // Lacking answers Lacks.
 type Lacking struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Format        uint32                 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
-	Names         []byte                 `protobuf:"bytes,2,opt,name=names,proto3" json:"names,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Format uint32                 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
+	Names  []byte                 `protobuf:"bytes,2,opt,name=names,proto3" json:"names,omitempty"`
+	// With `listed`: it says nothing of so many names at the end, since it has had to open too many before them.
+	LeftOver      uint32 `protobuf:"varint,145,opt,name=left_over,json=leftOver,proto3" json:"left_over,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Lacking) Reset() {
 	*x = Lacking{}
-	mi := &file_storepb_store_proto_msgTypes[8]
+	mi := &file_storepb_store_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -570,7 +644,7 @@ func (x *Lacking) String() string {
 func (*Lacking) ProtoMessage() {}
 
 func (x *Lacking) ProtoReflect() protoreflect.Message {
-	mi := &file_storepb_store_proto_msgTypes[8]
+	mi := &file_storepb_store_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -583,7 +657,7 @@ func (x *Lacking) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lacking.ProtoReflect.Descriptor instead.
 func (*Lacking) Descriptor() ([]byte, []int) {
-	return file_storepb_store_proto_rawDescGZIP(), []int{8}
+	return file_storepb_store_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Lacking) GetFormat() uint32 {
@@ -600,6 +674,13 @@ func (x *Lacking) GetNames() []byte {
 	return nil
 }
 
+func (x *Lacking) GetLeftOver() uint32 {
+	if x != nil {
+		return x.LeftOver
+	}
+	return 0
+}
+
 // GetMany is several Gets, of at most 256 KiB in all.
 type GetMany struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -612,7 +693,7 @@ type GetMany struct {
 
 func (x *GetMany) Reset() {
 	*x = GetMany{}
-	mi := &file_storepb_store_proto_msgTypes[9]
+	mi := &file_storepb_store_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -624,7 +705,7 @@ func (x *GetMany) String() string {
 func (*GetMany) ProtoMessage() {}
 
 func (x *GetMany) ProtoReflect() protoreflect.Message {
-	mi := &file_storepb_store_proto_msgTypes[9]
+	mi := &file_storepb_store_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -637,7 +718,7 @@ func (x *GetMany) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMany.ProtoReflect.Descriptor instead.
 func (*GetMany) Descriptor() ([]byte, []int) {
-	return file_storepb_store_proto_rawDescGZIP(), []int{9}
+	return file_storepb_store_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetMany) GetFormat() uint32 {
@@ -666,7 +747,7 @@ type ManyPieces struct {
 
 func (x *ManyPieces) Reset() {
 	*x = ManyPieces{}
-	mi := &file_storepb_store_proto_msgTypes[10]
+	mi := &file_storepb_store_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -678,7 +759,7 @@ func (x *ManyPieces) String() string {
 func (*ManyPieces) ProtoMessage() {}
 
 func (x *ManyPieces) ProtoReflect() protoreflect.Message {
-	mi := &file_storepb_store_proto_msgTypes[10]
+	mi := &file_storepb_store_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -691,7 +772,7 @@ func (x *ManyPieces) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ManyPieces.ProtoReflect.Descriptor instead.
 func (*ManyPieces) Descriptor() ([]byte, []int) {
-	return file_storepb_store_proto_rawDescGZIP(), []int{10}
+	return file_storepb_store_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ManyPieces) GetFormat() uint32 {
@@ -719,7 +800,7 @@ type Listing_Shard struct {
 
 func (x *Listing_Shard) Reset() {
 	*x = Listing_Shard{}
-	mi := &file_storepb_store_proto_msgTypes[11]
+	mi := &file_storepb_store_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -731,7 +812,7 @@ func (x *Listing_Shard) String() string {
 func (*Listing_Shard) ProtoMessage() {}
 
 func (x *Listing_Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_storepb_store_proto_msgTypes[11]
+	mi := &file_storepb_store_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -744,7 +825,7 @@ func (x *Listing_Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Listing_Shard.ProtoReflect.Descriptor instead.
 func (*Listing_Shard) Descriptor() ([]byte, []int) {
-	return file_storepb_store_proto_rawDescGZIP(), []int{5, 0}
+	return file_storepb_store_proto_rawDescGZIP(), []int{6, 0}
 }
 
 func (x *Listing_Shard) GetName() []byte {
@@ -772,7 +853,7 @@ var File_storepb_store_proto protoreflect.FileDescriptor
 
 const file_storepb_store_proto_rawDesc = "" +
 	"\n" +
-	"\x13storepb/store.proto\x12\vvarve.store\"\x92\x01\n" +
+	"\x13storepb/store.proto\x12\vvarve.store\"\xad\x01\n" +
 	"\x03Put\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x12\n" +
@@ -780,7 +861,8 @@ const file_storepb_store_proto_rawDesc = "" +
 	"\arecords\x18\x04 \x01(\fR\arecords\x12\x1d\n" +
 	"\n" +
 	"makes_room\x18U \x01(\bR\tmakesRoom\x12\x12\n" +
-	"\x04life\x18\a \x01(\rR\x04life\"!\n" +
+	"\x04life\x18\a \x01(\rR\x04life\x12\x19\n" +
+	"\arepairs\x18\x91\x01 \x01(\bR\arepairs\"!\n" +
 	"\aReceipt\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\"u\n" +
 	"\x03Get\x12\x16\n" +
@@ -793,29 +875,35 @@ const file_storepb_store_proto_rawDesc = "" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\rR\x04size\x12\x12\n" +
 	"\x04sums\x18\x03 \x01(\fR\x04sums\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"H\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"z\n" +
 	"\x04List\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\"\xa0\x01\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\x120\n" +
+	"\x06listed\x18\x91\x01 \x01(\v2\x17.varve.store.ListingAgeR\x06listed\"\x1c\n" +
+	"\n" +
+	"ListingAge\x12\x0e\n" +
+	"\x02ms\x18\x01 \x01(\x04R\x02ms\"\xa0\x01\n" +
 	"\aListing\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x122\n" +
 	"\x06shards\x18\x02 \x03(\v2\x1a.varve.store.Listing.ShardR\x06shards\x1aI\n" +
 	"\x05Shard\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\rR\x04size\x12\x18\n" +
-	"\atrashed\x18\x03 \x01(\bR\atrashed\"a\n" +
+	"\atrashed\x18\x03 \x01(\bR\atrashed\"\x93\x01\n" +
 	"\x05Lacks\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05names\x18\x02 \x01(\fR\x05names\x12\x14\n" +
 	"\x05sound\x18A \x01(\bR\x05sound\x12\x14\n" +
-	"\x05spans\x18B \x03(\rR\x05spans\"6\n" +
+	"\x05spans\x18B \x03(\rR\x05spans\x120\n" +
+	"\x06listed\x18\x91\x01 \x01(\v2\x17.varve.store.ListingAgeR\x06listed\"6\n" +
 	"\x04Span\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\rR\x06offset\x12\x16\n" +
-	"\x06length\x18\x02 \x01(\rR\x06length\"7\n" +
+	"\x06length\x18\x02 \x01(\rR\x06length\"U\n" +
 	"\aLacking\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
-	"\x05names\x18\x02 \x01(\fR\x05names\"G\n" +
+	"\x05names\x18\x02 \x01(\fR\x05names\x12\x1c\n" +
+	"\tleft_over\x18\x91\x01 \x01(\rR\bleftOver\"G\n" +
 	"\aGetMany\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12$\n" +
 	"\x04gets\x18\x02 \x03(\v2\x10.varve.store.GetR\x04gets\"Q\n" +
@@ -836,30 +924,33 @@ func file_storepb_store_proto_rawDescGZIP() []byte {
 	return file_storepb_store_proto_rawDescData
 }
 
-var file_storepb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_storepb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_storepb_store_proto_goTypes = []any{
 	(*Put)(nil),           // 0: varve.store.Put
 	(*Receipt)(nil),       // 1: varve.store.Receipt
 	(*Get)(nil),           // 2: varve.store.Get
 	(*Pieces)(nil),        // 3: varve.store.Pieces
 	(*List)(nil),          // 4: varve.store.List
-	(*Listing)(nil),       // 5: varve.store.Listing
-	(*Lacks)(nil),         // 6: varve.store.Lacks
-	(*Span)(nil),          // 7: varve.store.Span
-	(*Lacking)(nil),       // 8: varve.store.Lacking
-	(*GetMany)(nil),       // 9: varve.store.GetMany
-	(*ManyPieces)(nil),    // 10: varve.store.ManyPieces
-	(*Listing_Shard)(nil), // 11: varve.store.Listing.Shard
+	(*ListingAge)(nil),    // 5: varve.store.ListingAge
+	(*Listing)(nil),       // 6: varve.store.Listing
+	(*Lacks)(nil),         // 7: varve.store.Lacks
+	(*Span)(nil),          // 8: varve.store.Span
+	(*Lacking)(nil),       // 9: varve.store.Lacking
+	(*GetMany)(nil),       // 10: varve.store.GetMany
+	(*ManyPieces)(nil),    // 11: varve.store.ManyPieces
+	(*Listing_Shard)(nil), // 12: varve.store.Listing.Shard
 }
 var file_storepb_store_proto_depIdxs = []int32{
-	11, // 0: varve.store.Listing.shards:type_name -> varve.store.Listing.Shard
-	2,  // 1: varve.store.GetMany.gets:type_name -> varve.store.Get
-	3,  // 2: varve.store.ManyPieces.pieces:type_name -> varve.store.Pieces
-	3,  // [3:3] is the sub-list for method output_type
-	3,  // [3:3] is the sub-list for method input_type
-	3,  // [3:3] is the sub-list for extension type_name
-	3,  // [3:3] is the sub-list for extension extendee
-	0,  // [0:3] is the sub-list for field type_name
+	5,  // 0: varve.store.List.listed:type_name -> varve.store.ListingAge
+	12, // 1: varve.store.Listing.shards:type_name -> varve.store.Listing.Shard
+	5,  // 2: varve.store.Lacks.listed:type_name -> varve.store.ListingAge
+	2,  // 3: varve.store.GetMany.gets:type_name -> varve.store.Get
+	3,  // 4: varve.store.ManyPieces.pieces:type_name -> varve.store.Pieces
+	5,  // [5:5] is the sub-list for method output_type
+	5,  // [5:5] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_storepb_store_proto_init() }
@@ -873,7 +964,7 @@ func file_storepb_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_storepb_store_proto_rawDesc), len(file_storepb_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

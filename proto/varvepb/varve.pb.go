@@ -142,7 +142,7 @@ func (x EndedBranch_Role) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use EndedBranch_Role.Descriptor instead.
 func (EndedBranch_Role) EnumDescriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{105, 0}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{108, 0}
 }
 
 type Deletion_Scope int32
@@ -194,7 +194,7 @@ func (x Deletion_Scope) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Deletion_Scope.Descriptor instead.
 func (Deletion_Scope) EnumDescriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{107, 0}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{110, 0}
 }
 
 type Failure struct {
@@ -1529,8 +1529,10 @@ type StatusResponse struct {
 	WriteP99Ms      uint32  `protobuf:"varint,36,opt,name=write_p99_ms,json=writeP99Ms,proto3" json:"write_p99_ms,omitempty"`
 	// The namespaces that have the most open transactions, among those that have a thousand, or whose transactions stage half the cap.
 	OpenTransactions []*OpenTransactions `protobuf:"bytes,120,rep,name=open_transactions,json=openTransactions,proto3" json:"open_transactions,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// It is left out until the upgrade to level 3 is finished.
+	Balance       *Balance `protobuf:"bytes,145,opt,name=balance,proto3" json:"balance,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StatusResponse) Reset() {
@@ -1766,6 +1768,76 @@ func (x *StatusResponse) GetOpenTransactions() []*OpenTransactions {
 	return nil
 }
 
+func (x *StatusResponse) GetBalance() *Balance {
+	if x != nil {
+		return x.Balance
+	}
+	return nil
+}
+
+// Balance is how evenly the stores are filled.
+type Balance struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The parts of their capacity, from 0 to 1, that the emptiest store and the fullest hold.
+	LeastFull float64 `protobuf:"fixed64,1,opt,name=least_full,json=leastFull,proto3" json:"least_full,omitempty"`
+	MostFull  float64 `protobuf:"fixed64,2,opt,name=most_full,json=mostFull,proto3" json:"most_full,omitempty"`
+	// About how much has yet to move from fuller stores to emptier ones.
+	BytesToMove   uint64 `protobuf:"varint,3,opt,name=bytes_to_move,json=bytesToMove,proto3" json:"bytes_to_move,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Balance) Reset() {
+	*x = Balance{}
+	mi := &file_varvepb_varve_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Balance) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Balance) ProtoMessage() {}
+
+func (x *Balance) ProtoReflect() protoreflect.Message {
+	mi := &file_varvepb_varve_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Balance.ProtoReflect.Descriptor instead.
+func (*Balance) Descriptor() ([]byte, []int) {
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *Balance) GetLeastFull() float64 {
+	if x != nil {
+		return x.LeastFull
+	}
+	return 0
+}
+
+func (x *Balance) GetMostFull() float64 {
+	if x != nil {
+		return x.MostFull
+	}
+	return 0
+}
+
+func (x *Balance) GetBytesToMove() uint64 {
+	if x != nil {
+		return x.BytesToMove
+	}
+	return 0
+}
+
 // Zone counts the nodes in one.
 type Zone struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1778,7 +1850,7 @@ type Zone struct {
 
 func (x *Zone) Reset() {
 	*x = Zone{}
-	mi := &file_varvepb_varve_proto_msgTypes[21]
+	mi := &file_varvepb_varve_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1790,7 +1862,7 @@ func (x *Zone) String() string {
 func (*Zone) ProtoMessage() {}
 
 func (x *Zone) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[21]
+	mi := &file_varvepb_varve_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1803,7 +1875,7 @@ func (x *Zone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Zone.ProtoReflect.Descriptor instead.
 func (*Zone) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{21}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Zone) GetName() string {
@@ -1839,7 +1911,7 @@ type Margin struct {
 
 func (x *Margin) Reset() {
 	*x = Margin{}
-	mi := &file_varvepb_varve_proto_msgTypes[22]
+	mi := &file_varvepb_varve_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1851,7 +1923,7 @@ func (x *Margin) String() string {
 func (*Margin) ProtoMessage() {}
 
 func (x *Margin) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[22]
+	mi := &file_varvepb_varve_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1864,7 +1936,7 @@ func (x *Margin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Margin.ProtoReflect.Descriptor instead.
 func (*Margin) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{22}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Margin) GetLosses() int32 {
@@ -1894,7 +1966,7 @@ type RepairProgress struct {
 
 func (x *RepairProgress) Reset() {
 	*x = RepairProgress{}
-	mi := &file_varvepb_varve_proto_msgTypes[23]
+	mi := &file_varvepb_varve_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1906,7 +1978,7 @@ func (x *RepairProgress) String() string {
 func (*RepairProgress) ProtoMessage() {}
 
 func (x *RepairProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[23]
+	mi := &file_varvepb_varve_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1919,7 +1991,7 @@ func (x *RepairProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairProgress.ProtoReflect.Descriptor instead.
 func (*RepairProgress) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{23}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RepairProgress) GetPacks() uint64 {
@@ -1963,7 +2035,7 @@ type Backlog struct {
 
 func (x *Backlog) Reset() {
 	*x = Backlog{}
-	mi := &file_varvepb_varve_proto_msgTypes[24]
+	mi := &file_varvepb_varve_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1975,7 +2047,7 @@ func (x *Backlog) String() string {
 func (*Backlog) ProtoMessage() {}
 
 func (x *Backlog) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[24]
+	mi := &file_varvepb_varve_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1988,7 +2060,7 @@ func (x *Backlog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backlog.ProtoReflect.Descriptor instead.
 func (*Backlog) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{24}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Backlog) GetReclaimableBytes() uint64 {
@@ -2044,7 +2116,7 @@ type HotNamespace struct {
 
 func (x *HotNamespace) Reset() {
 	*x = HotNamespace{}
-	mi := &file_varvepb_varve_proto_msgTypes[25]
+	mi := &file_varvepb_varve_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2056,7 +2128,7 @@ func (x *HotNamespace) String() string {
 func (*HotNamespace) ProtoMessage() {}
 
 func (x *HotNamespace) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[25]
+	mi := &file_varvepb_varve_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2069,7 +2141,7 @@ func (x *HotNamespace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotNamespace.ProtoReflect.Descriptor instead.
 func (*HotNamespace) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{25}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *HotNamespace) GetName() string {
@@ -2102,7 +2174,7 @@ type OpenTransactions struct {
 
 func (x *OpenTransactions) Reset() {
 	*x = OpenTransactions{}
-	mi := &file_varvepb_varve_proto_msgTypes[26]
+	mi := &file_varvepb_varve_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2114,7 +2186,7 @@ func (x *OpenTransactions) String() string {
 func (*OpenTransactions) ProtoMessage() {}
 
 func (x *OpenTransactions) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[26]
+	mi := &file_varvepb_varve_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2127,7 +2199,7 @@ func (x *OpenTransactions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenTransactions.ProtoReflect.Descriptor instead.
 func (*OpenTransactions) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{26}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *OpenTransactions) GetNamespace() string {
@@ -2181,7 +2253,7 @@ type Home struct {
 
 func (x *Home) Reset() {
 	*x = Home{}
-	mi := &file_varvepb_varve_proto_msgTypes[27]
+	mi := &file_varvepb_varve_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2193,7 +2265,7 @@ func (x *Home) String() string {
 func (*Home) ProtoMessage() {}
 
 func (x *Home) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[27]
+	mi := &file_varvepb_varve_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2206,7 +2278,7 @@ func (x *Home) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Home.ProtoReflect.Descriptor instead.
 func (*Home) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{27}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Home) GetNodes() []string {
@@ -2260,7 +2332,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_varvepb_varve_proto_msgTypes[28]
+	mi := &file_varvepb_varve_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2272,7 +2344,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[28]
+	mi := &file_varvepb_varve_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2285,7 +2357,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{28}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Problem) GetCode() string {
@@ -2337,14 +2409,18 @@ type Node struct {
 	// The roles in which it is far slower than its peers, and is spared work: "leader", "store" or "gateway".
 	Slow []string `protobuf:"bytes,220,rep,name=slow,proto3" json:"slow,omitempty"`
 	// Why: "processor", "network" or "disk".
-	SlowCause     string `protobuf:"bytes,221,opt,name=slow_cause,json=slowCause,proto3" json:"slow_cause,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SlowCause string `protobuf:"bytes,221,opt,name=slow_cause,json=slowCause,proto3" json:"slow_cause,omitempty"`
+	// The part of its store's capacity that shards take, from 0 to 1, to within 0.02.
+	Full float64 `protobuf:"fixed64,145,opt,name=full,proto3" json:"full,omitempty"`
+	// About when its maintenance ends by itself, or 0 if it is in none.
+	MaintenanceUntilUnixMs int64 `protobuf:"varint,146,opt,name=maintenance_until_unix_ms,json=maintenanceUntilUnixMs,proto3" json:"maintenance_until_unix_ms,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_varvepb_varve_proto_msgTypes[29]
+	mi := &file_varvepb_varve_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2356,7 +2432,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[29]
+	mi := &file_varvepb_varve_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2369,7 +2445,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{29}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Node) GetName() string {
@@ -2470,6 +2546,20 @@ func (x *Node) GetSlowCause() string {
 	return ""
 }
 
+func (x *Node) GetFull() float64 {
+	if x != nil {
+		return x.Full
+	}
+	return 0
+}
+
+func (x *Node) GetMaintenanceUntilUnixMs() int64 {
+	if x != nil {
+		return x.MaintenanceUntilUnixMs
+	}
+	return 0
+}
+
 type ListNodesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -2478,7 +2568,7 @@ type ListNodesRequest struct {
 
 func (x *ListNodesRequest) Reset() {
 	*x = ListNodesRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[30]
+	mi := &file_varvepb_varve_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2490,7 +2580,7 @@ func (x *ListNodesRequest) String() string {
 func (*ListNodesRequest) ProtoMessage() {}
 
 func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[30]
+	mi := &file_varvepb_varve_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2503,7 +2593,7 @@ func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesRequest.ProtoReflect.Descriptor instead.
 func (*ListNodesRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{30}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{31}
 }
 
 type ListNodesResponse struct {
@@ -2515,7 +2605,7 @@ type ListNodesResponse struct {
 
 func (x *ListNodesResponse) Reset() {
 	*x = ListNodesResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[31]
+	mi := &file_varvepb_varve_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2527,7 +2617,7 @@ func (x *ListNodesResponse) String() string {
 func (*ListNodesResponse) ProtoMessage() {}
 
 func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[31]
+	mi := &file_varvepb_varve_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2540,7 +2630,7 @@ func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesResponse.ProtoReflect.Descriptor instead.
 func (*ListNodesResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{31}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ListNodesResponse) GetNodes() []*Node {
@@ -2563,7 +2653,7 @@ type DrainNodeRequest struct {
 
 func (x *DrainNodeRequest) Reset() {
 	*x = DrainNodeRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[32]
+	mi := &file_varvepb_varve_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2575,7 +2665,7 @@ func (x *DrainNodeRequest) String() string {
 func (*DrainNodeRequest) ProtoMessage() {}
 
 func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[32]
+	mi := &file_varvepb_varve_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2588,7 +2678,7 @@ func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeRequest.ProtoReflect.Descriptor instead.
 func (*DrainNodeRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{32}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *DrainNodeRequest) GetName() string {
@@ -2621,7 +2711,7 @@ type GetDrainRequest struct {
 
 func (x *GetDrainRequest) Reset() {
 	*x = GetDrainRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[33]
+	mi := &file_varvepb_varve_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2633,7 +2723,7 @@ func (x *GetDrainRequest) String() string {
 func (*GetDrainRequest) ProtoMessage() {}
 
 func (x *GetDrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[33]
+	mi := &file_varvepb_varve_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2646,7 +2736,7 @@ func (x *GetDrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDrainRequest.ProtoReflect.Descriptor instead.
 func (*GetDrainRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{33}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GetDrainRequest) GetName() string {
@@ -2674,7 +2764,7 @@ type Drain struct {
 
 func (x *Drain) Reset() {
 	*x = Drain{}
-	mi := &file_varvepb_varve_proto_msgTypes[34]
+	mi := &file_varvepb_varve_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2686,7 +2776,7 @@ func (x *Drain) String() string {
 func (*Drain) ProtoMessage() {}
 
 func (x *Drain) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[34]
+	mi := &file_varvepb_varve_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2699,7 +2789,7 @@ func (x *Drain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drain.ProtoReflect.Descriptor instead.
 func (*Drain) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{34}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Drain) GetDraining() bool {
@@ -2759,7 +2849,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[35]
+	mi := &file_varvepb_varve_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2771,7 +2861,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[35]
+	mi := &file_varvepb_varve_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2784,7 +2874,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{35}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *RemoveNodeRequest) GetName() string {
@@ -2826,7 +2916,7 @@ type NodeToRemove struct {
 
 func (x *NodeToRemove) Reset() {
 	*x = NodeToRemove{}
-	mi := &file_varvepb_varve_proto_msgTypes[36]
+	mi := &file_varvepb_varve_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2838,7 +2928,7 @@ func (x *NodeToRemove) String() string {
 func (*NodeToRemove) ProtoMessage() {}
 
 func (x *NodeToRemove) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[36]
+	mi := &file_varvepb_varve_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2851,7 +2941,7 @@ func (x *NodeToRemove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeToRemove.ProtoReflect.Descriptor instead.
 func (*NodeToRemove) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{36}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *NodeToRemove) GetName() string {
@@ -2878,7 +2968,7 @@ type RemoveNodeResponse struct {
 
 func (x *RemoveNodeResponse) Reset() {
 	*x = RemoveNodeResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[37]
+	mi := &file_varvepb_varve_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2890,7 +2980,7 @@ func (x *RemoveNodeResponse) String() string {
 func (*RemoveNodeResponse) ProtoMessage() {}
 
 func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[37]
+	mi := &file_varvepb_varve_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2903,7 +2993,7 @@ func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeResponse.ProtoReflect.Descriptor instead.
 func (*RemoveNodeResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{37}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *RemoveNodeResponse) GetNotes() []string {
@@ -2936,7 +3026,7 @@ type Recovery struct {
 
 func (x *Recovery) Reset() {
 	*x = Recovery{}
-	mi := &file_varvepb_varve_proto_msgTypes[38]
+	mi := &file_varvepb_varve_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2948,7 +3038,7 @@ func (x *Recovery) String() string {
 func (*Recovery) ProtoMessage() {}
 
 func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[38]
+	mi := &file_varvepb_varve_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2961,7 +3051,7 @@ func (x *Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
 func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{38}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Recovery) GetLastVersion() uint64 {
@@ -3031,7 +3121,7 @@ type RecoverNamespaceRequest struct {
 
 func (x *RecoverNamespaceRequest) Reset() {
 	*x = RecoverNamespaceRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[39]
+	mi := &file_varvepb_varve_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3043,7 +3133,7 @@ func (x *RecoverNamespaceRequest) String() string {
 func (*RecoverNamespaceRequest) ProtoMessage() {}
 
 func (x *RecoverNamespaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[39]
+	mi := &file_varvepb_varve_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3056,7 +3146,7 @@ func (x *RecoverNamespaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverNamespaceRequest.ProtoReflect.Descriptor instead.
 func (*RecoverNamespaceRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{39}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *RecoverNamespaceRequest) GetName() string {
@@ -3088,7 +3178,7 @@ type RecoverNamespaceResponse struct {
 
 func (x *RecoverNamespaceResponse) Reset() {
 	*x = RecoverNamespaceResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[40]
+	mi := &file_varvepb_varve_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3100,7 +3190,7 @@ func (x *RecoverNamespaceResponse) String() string {
 func (*RecoverNamespaceResponse) ProtoMessage() {}
 
 func (x *RecoverNamespaceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[40]
+	mi := &file_varvepb_varve_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3113,7 +3203,7 @@ func (x *RecoverNamespaceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverNamespaceResponse.ProtoReflect.Descriptor instead.
 func (*RecoverNamespaceResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{40}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *RecoverNamespaceResponse) GetRecovery() *Recovery {
@@ -3154,7 +3244,7 @@ type RecoverRootRequest struct {
 
 func (x *RecoverRootRequest) Reset() {
 	*x = RecoverRootRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[41]
+	mi := &file_varvepb_varve_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3166,7 +3256,7 @@ func (x *RecoverRootRequest) String() string {
 func (*RecoverRootRequest) ProtoMessage() {}
 
 func (x *RecoverRootRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[41]
+	mi := &file_varvepb_varve_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3179,7 +3269,7 @@ func (x *RecoverRootRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRootRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRootRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{41}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *RecoverRootRequest) GetForce() bool {
@@ -3204,7 +3294,7 @@ type RecoverRootResponse struct {
 
 func (x *RecoverRootResponse) Reset() {
 	*x = RecoverRootResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[42]
+	mi := &file_varvepb_varve_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3216,7 +3306,7 @@ func (x *RecoverRootResponse) String() string {
 func (*RecoverRootResponse) ProtoMessage() {}
 
 func (x *RecoverRootResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[42]
+	mi := &file_varvepb_varve_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3229,7 +3319,7 @@ func (x *RecoverRootResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRootResponse.ProtoReflect.Descriptor instead.
 func (*RecoverRootResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{42}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *RecoverRootResponse) GetSurvivor() string {
@@ -3276,7 +3366,7 @@ type OkToStopRequest struct {
 
 func (x *OkToStopRequest) Reset() {
 	*x = OkToStopRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[43]
+	mi := &file_varvepb_varve_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3288,7 +3378,7 @@ func (x *OkToStopRequest) String() string {
 func (*OkToStopRequest) ProtoMessage() {}
 
 func (x *OkToStopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[43]
+	mi := &file_varvepb_varve_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3301,7 +3391,7 @@ func (x *OkToStopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OkToStopRequest.ProtoReflect.Descriptor instead.
 func (*OkToStopRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{43}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *OkToStopRequest) GetNames() []string {
@@ -3322,7 +3412,7 @@ type OkToStopResponse struct {
 
 func (x *OkToStopResponse) Reset() {
 	*x = OkToStopResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[44]
+	mi := &file_varvepb_varve_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3334,7 +3424,7 @@ func (x *OkToStopResponse) String() string {
 func (*OkToStopResponse) ProtoMessage() {}
 
 func (x *OkToStopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[44]
+	mi := &file_varvepb_varve_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3347,7 +3437,7 @@ func (x *OkToStopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OkToStopResponse.ProtoReflect.Descriptor instead.
 func (*OkToStopResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{44}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *OkToStopResponse) GetOk() bool {
@@ -3364,6 +3454,138 @@ func (x *OkToStopResponse) GetReasons() []string {
 	return nil
 }
 
+type MaintainNodesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Either some nodes, or all those of a zone.
+	Names []string `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	Zone  string   `protobuf:"bytes,2,opt,name=zone,proto3" json:"zone,omitempty"`
+	// Either how long from now it lasts, which is at most a day, or that it ends.
+	DurationMs uint64 `protobuf:"varint,3,opt,name=duration_ms,json=durationMs,proto3" json:"duration_ms,omitempty"`
+	End        bool   `protobuf:"varint,4,opt,name=end,proto3" json:"end,omitempty"`
+	// As in DrainNodeRequest.
+	SeenEpoch     *uint64 `protobuf:"varint,100,opt,name=seen_epoch,json=seenEpoch,proto3,oneof" json:"seen_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MaintainNodesRequest) Reset() {
+	*x = MaintainNodesRequest{}
+	mi := &file_varvepb_varve_proto_msgTypes[46]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MaintainNodesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MaintainNodesRequest) ProtoMessage() {}
+
+func (x *MaintainNodesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_varvepb_varve_proto_msgTypes[46]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MaintainNodesRequest.ProtoReflect.Descriptor instead.
+func (*MaintainNodesRequest) Descriptor() ([]byte, []int) {
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{46}
+}
+
+func (x *MaintainNodesRequest) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
+func (x *MaintainNodesRequest) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
+func (x *MaintainNodesRequest) GetDurationMs() uint64 {
+	if x != nil {
+		return x.DurationMs
+	}
+	return 0
+}
+
+func (x *MaintainNodesRequest) GetEnd() bool {
+	if x != nil {
+		return x.End
+	}
+	return false
+}
+
+func (x *MaintainNodesRequest) GetSeenEpoch() uint64 {
+	if x != nil && x.SeenEpoch != nil {
+		return *x.SeenEpoch
+	}
+	return 0
+}
+
+type MaintainNodesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Names []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	// As in Node.
+	UntilUnixMs   int64 `protobuf:"varint,2,opt,name=until_unix_ms,json=untilUnixMs,proto3" json:"until_unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MaintainNodesResponse) Reset() {
+	*x = MaintainNodesResponse{}
+	mi := &file_varvepb_varve_proto_msgTypes[47]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MaintainNodesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MaintainNodesResponse) ProtoMessage() {}
+
+func (x *MaintainNodesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_varvepb_varve_proto_msgTypes[47]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MaintainNodesResponse.ProtoReflect.Descriptor instead.
+func (*MaintainNodesResponse) Descriptor() ([]byte, []int) {
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{47}
+}
+
+func (x *MaintainNodesResponse) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
+func (x *MaintainNodesResponse) GetUntilUnixMs() int64 {
+	if x != nil {
+		return x.UntilUnixMs
+	}
+	return 0
+}
+
 // Scheme is a stripe of data and parity shards. With one data shard, every shard is a copy.
 type Scheme struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3375,7 +3597,7 @@ type Scheme struct {
 
 func (x *Scheme) Reset() {
 	*x = Scheme{}
-	mi := &file_varvepb_varve_proto_msgTypes[45]
+	mi := &file_varvepb_varve_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3387,7 +3609,7 @@ func (x *Scheme) String() string {
 func (*Scheme) ProtoMessage() {}
 
 func (x *Scheme) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[45]
+	mi := &file_varvepb_varve_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3400,7 +3622,7 @@ func (x *Scheme) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scheme.ProtoReflect.Descriptor instead.
 func (*Scheme) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{45}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Scheme) GetData() uint32 {
@@ -3448,7 +3670,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_varvepb_varve_proto_msgTypes[46]
+	mi := &file_varvepb_varve_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3460,7 +3682,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[46]
+	mi := &file_varvepb_varve_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3473,7 +3695,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{46}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Settings) GetProtection() string {
@@ -3610,7 +3832,7 @@ type Namespace struct {
 
 func (x *Namespace) Reset() {
 	*x = Namespace{}
-	mi := &file_varvepb_varve_proto_msgTypes[47]
+	mi := &file_varvepb_varve_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3622,7 +3844,7 @@ func (x *Namespace) String() string {
 func (*Namespace) ProtoMessage() {}
 
 func (x *Namespace) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[47]
+	mi := &file_varvepb_varve_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3635,7 +3857,7 @@ func (x *Namespace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Namespace.ProtoReflect.Descriptor instead.
 func (*Namespace) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{47}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Namespace) GetName() string {
@@ -3839,7 +4061,7 @@ type CreateNamespaceRequest struct {
 
 func (x *CreateNamespaceRequest) Reset() {
 	*x = CreateNamespaceRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[48]
+	mi := &file_varvepb_varve_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3851,7 +4073,7 @@ func (x *CreateNamespaceRequest) String() string {
 func (*CreateNamespaceRequest) ProtoMessage() {}
 
 func (x *CreateNamespaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[48]
+	mi := &file_varvepb_varve_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3864,7 +4086,7 @@ func (x *CreateNamespaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateNamespaceRequest.ProtoReflect.Descriptor instead.
 func (*CreateNamespaceRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{48}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *CreateNamespaceRequest) GetName() string {
@@ -3925,7 +4147,7 @@ type GetNamespaceRequest struct {
 
 func (x *GetNamespaceRequest) Reset() {
 	*x = GetNamespaceRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[49]
+	mi := &file_varvepb_varve_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3937,7 +4159,7 @@ func (x *GetNamespaceRequest) String() string {
 func (*GetNamespaceRequest) ProtoMessage() {}
 
 func (x *GetNamespaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[49]
+	mi := &file_varvepb_varve_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3950,7 +4172,7 @@ func (x *GetNamespaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNamespaceRequest.ProtoReflect.Descriptor instead.
 func (*GetNamespaceRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{49}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *GetNamespaceRequest) GetName() string {
@@ -3970,7 +4192,7 @@ type ListNamespacesRequest struct {
 
 func (x *ListNamespacesRequest) Reset() {
 	*x = ListNamespacesRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[50]
+	mi := &file_varvepb_varve_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3982,7 +4204,7 @@ func (x *ListNamespacesRequest) String() string {
 func (*ListNamespacesRequest) ProtoMessage() {}
 
 func (x *ListNamespacesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[50]
+	mi := &file_varvepb_varve_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3995,7 +4217,7 @@ func (x *ListNamespacesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNamespacesRequest.ProtoReflect.Descriptor instead.
 func (*ListNamespacesRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{50}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ListNamespacesRequest) GetDescribe() bool {
@@ -4015,7 +4237,7 @@ type ListNamespacesResponse struct {
 
 func (x *ListNamespacesResponse) Reset() {
 	*x = ListNamespacesResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[51]
+	mi := &file_varvepb_varve_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4027,7 +4249,7 @@ func (x *ListNamespacesResponse) String() string {
 func (*ListNamespacesResponse) ProtoMessage() {}
 
 func (x *ListNamespacesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[51]
+	mi := &file_varvepb_varve_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4040,7 +4262,7 @@ func (x *ListNamespacesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNamespacesResponse.ProtoReflect.Descriptor instead.
 func (*ListNamespacesResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{51}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ListNamespacesResponse) GetNamespaces() []*Namespace {
@@ -4063,7 +4285,7 @@ type UpdateNamespaceRequest struct {
 
 func (x *UpdateNamespaceRequest) Reset() {
 	*x = UpdateNamespaceRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[52]
+	mi := &file_varvepb_varve_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4075,7 +4297,7 @@ func (x *UpdateNamespaceRequest) String() string {
 func (*UpdateNamespaceRequest) ProtoMessage() {}
 
 func (x *UpdateNamespaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[52]
+	mi := &file_varvepb_varve_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4088,7 +4310,7 @@ func (x *UpdateNamespaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateNamespaceRequest.ProtoReflect.Descriptor instead.
 func (*UpdateNamespaceRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{52}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *UpdateNamespaceRequest) GetName() string {
@@ -4136,7 +4358,7 @@ type DeleteNamespaceRequest struct {
 
 func (x *DeleteNamespaceRequest) Reset() {
 	*x = DeleteNamespaceRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[53]
+	mi := &file_varvepb_varve_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4148,7 +4370,7 @@ func (x *DeleteNamespaceRequest) String() string {
 func (*DeleteNamespaceRequest) ProtoMessage() {}
 
 func (x *DeleteNamespaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[53]
+	mi := &file_varvepb_varve_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4161,7 +4383,7 @@ func (x *DeleteNamespaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteNamespaceRequest.ProtoReflect.Descriptor instead.
 func (*DeleteNamespaceRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{53}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *DeleteNamespaceRequest) GetName() string {
@@ -4207,7 +4429,7 @@ type DeleteNamespaceResponse struct {
 
 func (x *DeleteNamespaceResponse) Reset() {
 	*x = DeleteNamespaceResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[54]
+	mi := &file_varvepb_varve_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4219,7 +4441,7 @@ func (x *DeleteNamespaceResponse) String() string {
 func (*DeleteNamespaceResponse) ProtoMessage() {}
 
 func (x *DeleteNamespaceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[54]
+	mi := &file_varvepb_varve_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4232,7 +4454,7 @@ func (x *DeleteNamespaceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteNamespaceResponse.ProtoReflect.Descriptor instead.
 func (*DeleteNamespaceResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{54}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{57}
 }
 
 // Change is one part of a commit. The order of changes does not matter: sources are read as they were
@@ -4264,7 +4486,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_varvepb_varve_proto_msgTypes[55]
+	mi := &file_varvepb_varve_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4276,7 +4498,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[55]
+	mi := &file_varvepb_varve_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4289,7 +4511,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{55}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Change) GetPath() string {
@@ -4409,7 +4631,7 @@ type Seen struct {
 
 func (x *Seen) Reset() {
 	*x = Seen{}
-	mi := &file_varvepb_varve_proto_msgTypes[56]
+	mi := &file_varvepb_varve_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4421,7 +4643,7 @@ func (x *Seen) String() string {
 func (*Seen) ProtoMessage() {}
 
 func (x *Seen) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[56]
+	mi := &file_varvepb_varve_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4434,7 +4656,7 @@ func (x *Seen) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seen.ProtoReflect.Descriptor instead.
 func (*Seen) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{56}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Seen) GetVersion() uint64 {
@@ -4467,7 +4689,7 @@ type Put struct {
 
 func (x *Put) Reset() {
 	*x = Put{}
-	mi := &file_varvepb_varve_proto_msgTypes[57]
+	mi := &file_varvepb_varve_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4479,7 +4701,7 @@ func (x *Put) String() string {
 func (*Put) ProtoMessage() {}
 
 func (x *Put) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[57]
+	mi := &file_varvepb_varve_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4492,7 +4714,7 @@ func (x *Put) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Put.ProtoReflect.Descriptor instead.
 func (*Put) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{57}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Put) GetContentType() string {
@@ -4540,7 +4762,7 @@ type Delete struct {
 
 func (x *Delete) Reset() {
 	*x = Delete{}
-	mi := &file_varvepb_varve_proto_msgTypes[58]
+	mi := &file_varvepb_varve_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4552,7 +4774,7 @@ func (x *Delete) String() string {
 func (*Delete) ProtoMessage() {}
 
 func (x *Delete) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[58]
+	mi := &file_varvepb_varve_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4565,7 +4787,7 @@ func (x *Delete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delete.ProtoReflect.Descriptor instead.
 func (*Delete) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{58}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Delete) GetMissingOk() bool {
@@ -4588,7 +4810,7 @@ type Copy struct {
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_varvepb_varve_proto_msgTypes[59]
+	mi := &file_varvepb_varve_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4600,7 +4822,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[59]
+	mi := &file_varvepb_varve_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4613,7 +4835,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{59}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Copy) GetFrom() string {
@@ -4655,7 +4877,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_varvepb_varve_proto_msgTypes[60]
+	mi := &file_varvepb_varve_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4667,7 +4889,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[60]
+	mi := &file_varvepb_varve_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4680,7 +4902,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{60}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *Restore) GetFromRef() string {
@@ -4712,7 +4934,7 @@ type CommitOptions struct {
 
 func (x *CommitOptions) Reset() {
 	*x = CommitOptions{}
-	mi := &file_varvepb_varve_proto_msgTypes[61]
+	mi := &file_varvepb_varve_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4724,7 +4946,7 @@ func (x *CommitOptions) String() string {
 func (*CommitOptions) ProtoMessage() {}
 
 func (x *CommitOptions) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[61]
+	mi := &file_varvepb_varve_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4737,7 +4959,7 @@ func (x *CommitOptions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitOptions.ProtoReflect.Descriptor instead.
 func (*CommitOptions) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{61}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *CommitOptions) GetRequestId() *RequestId {
@@ -4812,7 +5034,7 @@ type CommitRequest struct {
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[62]
+	mi := &file_varvepb_varve_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4824,7 +5046,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[62]
+	mi := &file_varvepb_varve_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4837,7 +5059,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{62}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *CommitRequest) GetNamespace() string {
@@ -4899,7 +5121,7 @@ type PublishPart struct {
 
 func (x *PublishPart) Reset() {
 	*x = PublishPart{}
-	mi := &file_varvepb_varve_proto_msgTypes[63]
+	mi := &file_varvepb_varve_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4911,7 +5133,7 @@ func (x *PublishPart) String() string {
 func (*PublishPart) ProtoMessage() {}
 
 func (x *PublishPart) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[63]
+	mi := &file_varvepb_varve_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4924,7 +5146,7 @@ func (x *PublishPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishPart.ProtoReflect.Descriptor instead.
 func (*PublishPart) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{63}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *PublishPart) GetPart() isPublishPart_Part {
@@ -5026,7 +5248,7 @@ type SettleRequest struct {
 
 func (x *SettleRequest) Reset() {
 	*x = SettleRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[64]
+	mi := &file_varvepb_varve_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5038,7 +5260,7 @@ func (x *SettleRequest) String() string {
 func (*SettleRequest) ProtoMessage() {}
 
 func (x *SettleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[64]
+	mi := &file_varvepb_varve_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5051,7 +5273,7 @@ func (x *SettleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleRequest.ProtoReflect.Descriptor instead.
 func (*SettleRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{64}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *SettleRequest) GetNamespace() string {
@@ -5079,7 +5301,7 @@ type StatRequest struct {
 
 func (x *StatRequest) Reset() {
 	*x = StatRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[65]
+	mi := &file_varvepb_varve_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5091,7 +5313,7 @@ func (x *StatRequest) String() string {
 func (*StatRequest) ProtoMessage() {}
 
 func (x *StatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[65]
+	mi := &file_varvepb_varve_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5104,7 +5326,7 @@ func (x *StatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatRequest.ProtoReflect.Descriptor instead.
 func (*StatRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{65}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *StatRequest) GetNamespace() string {
@@ -5140,7 +5362,7 @@ type StatResponse struct {
 
 func (x *StatResponse) Reset() {
 	*x = StatResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[66]
+	mi := &file_varvepb_varve_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5152,7 +5374,7 @@ func (x *StatResponse) String() string {
 func (*StatResponse) ProtoMessage() {}
 
 func (x *StatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[66]
+	mi := &file_varvepb_varve_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5165,7 +5387,7 @@ func (x *StatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatResponse.ProtoReflect.Descriptor instead.
 func (*StatResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{66}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *StatResponse) GetFile() *File {
@@ -5216,7 +5438,7 @@ type File struct {
 
 func (x *File) Reset() {
 	*x = File{}
-	mi := &file_varvepb_varve_proto_msgTypes[67]
+	mi := &file_varvepb_varve_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5228,7 +5450,7 @@ func (x *File) String() string {
 func (*File) ProtoMessage() {}
 
 func (x *File) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[67]
+	mi := &file_varvepb_varve_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5241,7 +5463,7 @@ func (x *File) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use File.ProtoReflect.Descriptor instead.
 func (*File) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{67}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *File) GetPath() string {
@@ -5329,7 +5551,7 @@ type Block struct {
 
 func (x *Block) Reset() {
 	*x = Block{}
-	mi := &file_varvepb_varve_proto_msgTypes[68]
+	mi := &file_varvepb_varve_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5341,7 +5563,7 @@ func (x *Block) String() string {
 func (*Block) ProtoMessage() {}
 
 func (x *Block) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[68]
+	mi := &file_varvepb_varve_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5354,7 +5576,7 @@ func (x *Block) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Block.ProtoReflect.Descriptor instead.
 func (*Block) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{68}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *Block) GetSha256() string {
@@ -5408,7 +5630,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[69]
+	mi := &file_varvepb_varve_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5420,7 +5642,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[69]
+	mi := &file_varvepb_varve_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5433,7 +5655,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{69}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *ListRequest) GetNamespace() string {
@@ -5517,7 +5739,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[70]
+	mi := &file_varvepb_varve_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5529,7 +5751,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[70]
+	mi := &file_varvepb_varve_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5542,7 +5764,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{70}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *ListResponse) GetFiles() []*File {
@@ -5594,7 +5816,7 @@ type ReadFilesRequest struct {
 
 func (x *ReadFilesRequest) Reset() {
 	*x = ReadFilesRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[71]
+	mi := &file_varvepb_varve_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5606,7 +5828,7 @@ func (x *ReadFilesRequest) String() string {
 func (*ReadFilesRequest) ProtoMessage() {}
 
 func (x *ReadFilesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[71]
+	mi := &file_varvepb_varve_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5619,7 +5841,7 @@ func (x *ReadFilesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFilesRequest.ProtoReflect.Descriptor instead.
 func (*ReadFilesRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{71}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *ReadFilesRequest) GetNamespace() string {
@@ -5662,7 +5884,7 @@ type ReadFilesResponse struct {
 
 func (x *ReadFilesResponse) Reset() {
 	*x = ReadFilesResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[72]
+	mi := &file_varvepb_varve_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5674,7 +5896,7 @@ func (x *ReadFilesResponse) String() string {
 func (*ReadFilesResponse) ProtoMessage() {}
 
 func (x *ReadFilesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[72]
+	mi := &file_varvepb_varve_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5687,7 +5909,7 @@ func (x *ReadFilesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFilesResponse.ProtoReflect.Descriptor instead.
 func (*ReadFilesResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{72}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *ReadFilesResponse) GetContents() []*Content {
@@ -5718,7 +5940,7 @@ type Content struct {
 
 func (x *Content) Reset() {
 	*x = Content{}
-	mi := &file_varvepb_varve_proto_msgTypes[73]
+	mi := &file_varvepb_varve_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5730,7 +5952,7 @@ func (x *Content) String() string {
 func (*Content) ProtoMessage() {}
 
 func (x *Content) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[73]
+	mi := &file_varvepb_varve_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5743,7 +5965,7 @@ func (x *Content) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Content.ProtoReflect.Descriptor instead.
 func (*Content) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{73}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *Content) GetFile() *File {
@@ -5781,7 +6003,7 @@ type CreateSnapshotRequest struct {
 
 func (x *CreateSnapshotRequest) Reset() {
 	*x = CreateSnapshotRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[74]
+	mi := &file_varvepb_varve_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5793,7 +6015,7 @@ func (x *CreateSnapshotRequest) String() string {
 func (*CreateSnapshotRequest) ProtoMessage() {}
 
 func (x *CreateSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[74]
+	mi := &file_varvepb_varve_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5806,7 +6028,7 @@ func (x *CreateSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*CreateSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{74}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *CreateSnapshotRequest) GetNamespace() string {
@@ -5855,7 +6077,7 @@ type DeleteSnapshotRequest struct {
 
 func (x *DeleteSnapshotRequest) Reset() {
 	*x = DeleteSnapshotRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[75]
+	mi := &file_varvepb_varve_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5867,7 +6089,7 @@ func (x *DeleteSnapshotRequest) String() string {
 func (*DeleteSnapshotRequest) ProtoMessage() {}
 
 func (x *DeleteSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[75]
+	mi := &file_varvepb_varve_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5880,7 +6102,7 @@ func (x *DeleteSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*DeleteSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{75}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *DeleteSnapshotRequest) GetNamespace() string {
@@ -5917,7 +6139,7 @@ type ListSnapshotsRequest struct {
 
 func (x *ListSnapshotsRequest) Reset() {
 	*x = ListSnapshotsRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[76]
+	mi := &file_varvepb_varve_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5929,7 +6151,7 @@ func (x *ListSnapshotsRequest) String() string {
 func (*ListSnapshotsRequest) ProtoMessage() {}
 
 func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[76]
+	mi := &file_varvepb_varve_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5942,7 +6164,7 @@ func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{76}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *ListSnapshotsRequest) GetNamespace() string {
@@ -5976,7 +6198,7 @@ type ListSnapshotsResponse struct {
 
 func (x *ListSnapshotsResponse) Reset() {
 	*x = ListSnapshotsResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[77]
+	mi := &file_varvepb_varve_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5988,7 +6210,7 @@ func (x *ListSnapshotsResponse) String() string {
 func (*ListSnapshotsResponse) ProtoMessage() {}
 
 func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[77]
+	mi := &file_varvepb_varve_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6001,7 +6223,7 @@ func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsResponse.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{77}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *ListSnapshotsResponse) GetSnapshots() []*Snapshot {
@@ -6034,7 +6256,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_varvepb_varve_proto_msgTypes[78]
+	mi := &file_varvepb_varve_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6046,7 +6268,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[78]
+	mi := &file_varvepb_varve_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6059,7 +6281,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{78}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *Snapshot) GetName() string {
@@ -6121,7 +6343,7 @@ type LogRequest struct {
 
 func (x *LogRequest) Reset() {
 	*x = LogRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[79]
+	mi := &file_varvepb_varve_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6133,7 +6355,7 @@ func (x *LogRequest) String() string {
 func (*LogRequest) ProtoMessage() {}
 
 func (x *LogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[79]
+	mi := &file_varvepb_varve_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6146,7 +6368,7 @@ func (x *LogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRequest.ProtoReflect.Descriptor instead.
 func (*LogRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{79}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *LogRequest) GetNamespace() string {
@@ -6196,7 +6418,7 @@ type LogResponse struct {
 
 func (x *LogResponse) Reset() {
 	*x = LogResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[80]
+	mi := &file_varvepb_varve_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6208,7 +6430,7 @@ func (x *LogResponse) String() string {
 func (*LogResponse) ProtoMessage() {}
 
 func (x *LogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[80]
+	mi := &file_varvepb_varve_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6221,7 +6443,7 @@ func (x *LogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogResponse.ProtoReflect.Descriptor instead.
 func (*LogResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{80}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *LogResponse) GetEntries() []*LogEntry {
@@ -6266,7 +6488,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_varvepb_varve_proto_msgTypes[81]
+	mi := &file_varvepb_varve_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6278,7 +6500,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[81]
+	mi := &file_varvepb_varve_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6291,7 +6513,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{81}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *LogEntry) GetVersion() uint64 {
@@ -6385,7 +6607,7 @@ type Kept struct {
 
 func (x *Kept) Reset() {
 	*x = Kept{}
-	mi := &file_varvepb_varve_proto_msgTypes[82]
+	mi := &file_varvepb_varve_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6397,7 +6619,7 @@ func (x *Kept) String() string {
 func (*Kept) ProtoMessage() {}
 
 func (x *Kept) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[82]
+	mi := &file_varvepb_varve_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6410,7 +6632,7 @@ func (x *Kept) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Kept.ProtoReflect.Descriptor instead.
 func (*Kept) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{82}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *Kept) GetVersion() uint64 {
@@ -6453,7 +6675,7 @@ type DiffRequest struct {
 
 func (x *DiffRequest) Reset() {
 	*x = DiffRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[83]
+	mi := &file_varvepb_varve_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6465,7 +6687,7 @@ func (x *DiffRequest) String() string {
 func (*DiffRequest) ProtoMessage() {}
 
 func (x *DiffRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[83]
+	mi := &file_varvepb_varve_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6478,7 +6700,7 @@ func (x *DiffRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffRequest.ProtoReflect.Descriptor instead.
 func (*DiffRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{83}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *DiffRequest) GetNamespace() string {
@@ -6547,7 +6769,7 @@ type DiffResponse struct {
 
 func (x *DiffResponse) Reset() {
 	*x = DiffResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[84]
+	mi := &file_varvepb_varve_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6559,7 +6781,7 @@ func (x *DiffResponse) String() string {
 func (*DiffResponse) ProtoMessage() {}
 
 func (x *DiffResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[84]
+	mi := &file_varvepb_varve_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6572,7 +6794,7 @@ func (x *DiffResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffResponse.ProtoReflect.Descriptor instead.
 func (*DiffResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{84}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *DiffResponse) GetDifferences() []*Difference {
@@ -6631,7 +6853,7 @@ type Contested struct {
 
 func (x *Contested) Reset() {
 	*x = Contested{}
-	mi := &file_varvepb_varve_proto_msgTypes[85]
+	mi := &file_varvepb_varve_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6643,7 +6865,7 @@ func (x *Contested) String() string {
 func (*Contested) ProtoMessage() {}
 
 func (x *Contested) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[85]
+	mi := &file_varvepb_varve_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6656,7 +6878,7 @@ func (x *Contested) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Contested.ProtoReflect.Descriptor instead.
 func (*Contested) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{85}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *Contested) GetPath() string {
@@ -6695,7 +6917,7 @@ type Difference struct {
 
 func (x *Difference) Reset() {
 	*x = Difference{}
-	mi := &file_varvepb_varve_proto_msgTypes[86]
+	mi := &file_varvepb_varve_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6707,7 +6929,7 @@ func (x *Difference) String() string {
 func (*Difference) ProtoMessage() {}
 
 func (x *Difference) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[86]
+	mi := &file_varvepb_varve_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6720,7 +6942,7 @@ func (x *Difference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Difference.ProtoReflect.Descriptor instead.
 func (*Difference) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{86}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *Difference) GetPath() string {
@@ -6771,7 +6993,7 @@ type FindBlocksRequest struct {
 
 func (x *FindBlocksRequest) Reset() {
 	*x = FindBlocksRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[87]
+	mi := &file_varvepb_varve_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6783,7 +7005,7 @@ func (x *FindBlocksRequest) String() string {
 func (*FindBlocksRequest) ProtoMessage() {}
 
 func (x *FindBlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[87]
+	mi := &file_varvepb_varve_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6796,7 +7018,7 @@ func (x *FindBlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindBlocksRequest.ProtoReflect.Descriptor instead.
 func (*FindBlocksRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{87}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *FindBlocksRequest) GetNamespace() string {
@@ -6830,7 +7052,7 @@ type FindBlocksResponse struct {
 
 func (x *FindBlocksResponse) Reset() {
 	*x = FindBlocksResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[88]
+	mi := &file_varvepb_varve_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6842,7 +7064,7 @@ func (x *FindBlocksResponse) String() string {
 func (*FindBlocksResponse) ProtoMessage() {}
 
 func (x *FindBlocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[88]
+	mi := &file_varvepb_varve_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6855,7 +7077,7 @@ func (x *FindBlocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindBlocksResponse.ProtoReflect.Descriptor instead.
 func (*FindBlocksResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{88}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *FindBlocksResponse) GetFound() []bool {
@@ -6895,7 +7117,7 @@ type BeginTransactionRequest struct {
 
 func (x *BeginTransactionRequest) Reset() {
 	*x = BeginTransactionRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[89]
+	mi := &file_varvepb_varve_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6907,7 +7129,7 @@ func (x *BeginTransactionRequest) String() string {
 func (*BeginTransactionRequest) ProtoMessage() {}
 
 func (x *BeginTransactionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[89]
+	mi := &file_varvepb_varve_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6920,7 +7142,7 @@ func (x *BeginTransactionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginTransactionRequest.ProtoReflect.Descriptor instead.
 func (*BeginTransactionRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{89}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *BeginTransactionRequest) GetNamespace() string {
@@ -7024,7 +7246,7 @@ type CommitTransactionRequest struct {
 
 func (x *CommitTransactionRequest) Reset() {
 	*x = CommitTransactionRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[90]
+	mi := &file_varvepb_varve_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7036,7 +7258,7 @@ func (x *CommitTransactionRequest) String() string {
 func (*CommitTransactionRequest) ProtoMessage() {}
 
 func (x *CommitTransactionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[90]
+	mi := &file_varvepb_varve_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7049,7 +7271,7 @@ func (x *CommitTransactionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitTransactionRequest.ProtoReflect.Descriptor instead.
 func (*CommitTransactionRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{90}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *CommitTransactionRequest) GetNamespace() string {
@@ -7101,7 +7323,7 @@ type TransactionRequest struct {
 
 func (x *TransactionRequest) Reset() {
 	*x = TransactionRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[91]
+	mi := &file_varvepb_varve_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7113,7 +7335,7 @@ func (x *TransactionRequest) String() string {
 func (*TransactionRequest) ProtoMessage() {}
 
 func (x *TransactionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[91]
+	mi := &file_varvepb_varve_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7126,7 +7348,7 @@ func (x *TransactionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionRequest.ProtoReflect.Descriptor instead.
 func (*TransactionRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{91}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *TransactionRequest) GetNamespace() string {
@@ -7165,7 +7387,7 @@ type AbortTransactionResponse struct {
 
 func (x *AbortTransactionResponse) Reset() {
 	*x = AbortTransactionResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[92]
+	mi := &file_varvepb_varve_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7177,7 +7399,7 @@ func (x *AbortTransactionResponse) String() string {
 func (*AbortTransactionResponse) ProtoMessage() {}
 
 func (x *AbortTransactionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[92]
+	mi := &file_varvepb_varve_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7190,7 +7412,7 @@ func (x *AbortTransactionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortTransactionResponse.ProtoReflect.Descriptor instead.
 func (*AbortTransactionResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{92}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{95}
 }
 
 type ListTransactionsRequest struct {
@@ -7211,7 +7433,7 @@ type ListTransactionsRequest struct {
 
 func (x *ListTransactionsRequest) Reset() {
 	*x = ListTransactionsRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[93]
+	mi := &file_varvepb_varve_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7223,7 +7445,7 @@ func (x *ListTransactionsRequest) String() string {
 func (*ListTransactionsRequest) ProtoMessage() {}
 
 func (x *ListTransactionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[93]
+	mi := &file_varvepb_varve_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7236,7 +7458,7 @@ func (x *ListTransactionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTransactionsRequest.ProtoReflect.Descriptor instead.
 func (*ListTransactionsRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{93}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{96}
 }
 
 func (x *ListTransactionsRequest) GetNamespace() string {
@@ -7294,7 +7516,7 @@ type ListTransactionsResponse struct {
 
 func (x *ListTransactionsResponse) Reset() {
 	*x = ListTransactionsResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[94]
+	mi := &file_varvepb_varve_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7306,7 +7528,7 @@ func (x *ListTransactionsResponse) String() string {
 func (*ListTransactionsResponse) ProtoMessage() {}
 
 func (x *ListTransactionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[94]
+	mi := &file_varvepb_varve_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7319,7 +7541,7 @@ func (x *ListTransactionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTransactionsResponse.ProtoReflect.Descriptor instead.
 func (*ListTransactionsResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{94}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{97}
 }
 
 func (x *ListTransactionsResponse) GetTransactions() []*Transaction {
@@ -7365,7 +7587,7 @@ type Transaction struct {
 
 func (x *Transaction) Reset() {
 	*x = Transaction{}
-	mi := &file_varvepb_varve_proto_msgTypes[95]
+	mi := &file_varvepb_varve_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7377,7 +7599,7 @@ func (x *Transaction) String() string {
 func (*Transaction) ProtoMessage() {}
 
 func (x *Transaction) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[95]
+	mi := &file_varvepb_varve_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7390,7 +7612,7 @@ func (x *Transaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transaction.ProtoReflect.Descriptor instead.
 func (*Transaction) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{95}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{98}
 }
 
 func (x *Transaction) GetRef() string {
@@ -7464,15 +7686,17 @@ func (x *Transaction) GetBranchId() uint64 {
 }
 
 type AuditRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Namespace     string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Namespace string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	// The stores go by listings of their folders, and open only the shards that those lack.
+	Quick         bool `protobuf:"varint,145,opt,name=quick,proto3" json:"quick,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AuditRequest) Reset() {
 	*x = AuditRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[96]
+	mi := &file_varvepb_varve_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7484,7 +7708,7 @@ func (x *AuditRequest) String() string {
 func (*AuditRequest) ProtoMessage() {}
 
 func (x *AuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[96]
+	mi := &file_varvepb_varve_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7497,7 +7721,7 @@ func (x *AuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRequest.ProtoReflect.Descriptor instead.
 func (*AuditRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{96}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{99}
 }
 
 func (x *AuditRequest) GetNamespace() string {
@@ -7505,6 +7729,13 @@ func (x *AuditRequest) GetNamespace() string {
 		return x.Namespace
 	}
 	return ""
+}
+
+func (x *AuditRequest) GetQuick() bool {
+	if x != nil {
+		return x.Quick
+	}
+	return false
 }
 
 type AuditResponse struct {
@@ -7533,7 +7764,7 @@ type AuditResponse struct {
 
 func (x *AuditResponse) Reset() {
 	*x = AuditResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[97]
+	mi := &file_varvepb_varve_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7545,7 +7776,7 @@ func (x *AuditResponse) String() string {
 func (*AuditResponse) ProtoMessage() {}
 
 func (x *AuditResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[97]
+	mi := &file_varvepb_varve_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7558,7 +7789,7 @@ func (x *AuditResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditResponse.ProtoReflect.Descriptor instead.
 func (*AuditResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{97}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{100}
 }
 
 func (x *AuditResponse) GetClean() bool {
@@ -7676,7 +7907,7 @@ type FeedRequest struct {
 
 func (x *FeedRequest) Reset() {
 	*x = FeedRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[98]
+	mi := &file_varvepb_varve_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7688,7 +7919,7 @@ func (x *FeedRequest) String() string {
 func (*FeedRequest) ProtoMessage() {}
 
 func (x *FeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[98]
+	mi := &file_varvepb_varve_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7701,7 +7932,7 @@ func (x *FeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedRequest.ProtoReflect.Descriptor instead.
 func (*FeedRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{98}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{101}
 }
 
 func (x *FeedRequest) GetNamespace() string {
@@ -7778,7 +8009,7 @@ type FeedResponse struct {
 
 func (x *FeedResponse) Reset() {
 	*x = FeedResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[99]
+	mi := &file_varvepb_varve_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7790,7 +8021,7 @@ func (x *FeedResponse) String() string {
 func (*FeedResponse) ProtoMessage() {}
 
 func (x *FeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[99]
+	mi := &file_varvepb_varve_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7803,7 +8034,7 @@ func (x *FeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedResponse.ProtoReflect.Descriptor instead.
 func (*FeedResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{99}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{102}
 }
 
 func (x *FeedResponse) GetVersions() []*FeedVersion {
@@ -7859,7 +8090,7 @@ type FeedKeysRequest struct {
 
 func (x *FeedKeysRequest) Reset() {
 	*x = FeedKeysRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[100]
+	mi := &file_varvepb_varve_proto_msgTypes[103]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7871,7 +8102,7 @@ func (x *FeedKeysRequest) String() string {
 func (*FeedKeysRequest) ProtoMessage() {}
 
 func (x *FeedKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[100]
+	mi := &file_varvepb_varve_proto_msgTypes[103]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7884,7 +8115,7 @@ func (x *FeedKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedKeysRequest.ProtoReflect.Descriptor instead.
 func (*FeedKeysRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{100}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{103}
 }
 
 func (x *FeedKeysRequest) GetNamespace() string {
@@ -7916,7 +8147,7 @@ type UsedKeys struct {
 
 func (x *UsedKeys) Reset() {
 	*x = UsedKeys{}
-	mi := &file_varvepb_varve_proto_msgTypes[101]
+	mi := &file_varvepb_varve_proto_msgTypes[104]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7928,7 +8159,7 @@ func (x *UsedKeys) String() string {
 func (*UsedKeys) ProtoMessage() {}
 
 func (x *UsedKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[101]
+	mi := &file_varvepb_varve_proto_msgTypes[104]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7941,7 +8172,7 @@ func (x *UsedKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsedKeys.ProtoReflect.Descriptor instead.
 func (*UsedKeys) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{101}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{104}
 }
 
 func (x *UsedKeys) GetListed() []*UsedKey {
@@ -7978,7 +8209,7 @@ type UsedKey struct {
 
 func (x *UsedKey) Reset() {
 	*x = UsedKey{}
-	mi := &file_varvepb_varve_proto_msgTypes[102]
+	mi := &file_varvepb_varve_proto_msgTypes[105]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7990,7 +8221,7 @@ func (x *UsedKey) String() string {
 func (*UsedKey) ProtoMessage() {}
 
 func (x *UsedKey) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[102]
+	mi := &file_varvepb_varve_proto_msgTypes[105]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8003,7 +8234,7 @@ func (x *UsedKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsedKey.ProtoReflect.Descriptor instead.
 func (*UsedKey) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{102}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{105}
 }
 
 func (x *UsedKey) GetSha256() []byte {
@@ -8038,7 +8269,7 @@ type KeysPlace struct {
 
 func (x *KeysPlace) Reset() {
 	*x = KeysPlace{}
-	mi := &file_varvepb_varve_proto_msgTypes[103]
+	mi := &file_varvepb_varve_proto_msgTypes[106]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8050,7 +8281,7 @@ func (x *KeysPlace) String() string {
 func (*KeysPlace) ProtoMessage() {}
 
 func (x *KeysPlace) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[103]
+	mi := &file_varvepb_varve_proto_msgTypes[106]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8063,7 +8294,7 @@ func (x *KeysPlace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeysPlace.ProtoReflect.Descriptor instead.
 func (*KeysPlace) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{103}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{106}
 }
 
 func (x *KeysPlace) GetLoggedMs() uint64 {
@@ -8093,7 +8324,7 @@ type EndedBranches struct {
 
 func (x *EndedBranches) Reset() {
 	*x = EndedBranches{}
-	mi := &file_varvepb_varve_proto_msgTypes[104]
+	mi := &file_varvepb_varve_proto_msgTypes[107]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8105,7 +8336,7 @@ func (x *EndedBranches) String() string {
 func (*EndedBranches) ProtoMessage() {}
 
 func (x *EndedBranches) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[104]
+	mi := &file_varvepb_varve_proto_msgTypes[107]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8118,7 +8349,7 @@ func (x *EndedBranches) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedBranches.ProtoReflect.Descriptor instead.
 func (*EndedBranches) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{104}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{107}
 }
 
 func (x *EndedBranches) GetListed() []*EndedBranch {
@@ -8150,7 +8381,7 @@ type EndedBranch struct {
 
 func (x *EndedBranch) Reset() {
 	*x = EndedBranch{}
-	mi := &file_varvepb_varve_proto_msgTypes[105]
+	mi := &file_varvepb_varve_proto_msgTypes[108]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8162,7 +8393,7 @@ func (x *EndedBranch) String() string {
 func (*EndedBranch) ProtoMessage() {}
 
 func (x *EndedBranch) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[105]
+	mi := &file_varvepb_varve_proto_msgTypes[108]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8175,7 +8406,7 @@ func (x *EndedBranch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedBranch.ProtoReflect.Descriptor instead.
 func (*EndedBranch) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{105}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{108}
 }
 
 func (x *EndedBranch) GetName() string {
@@ -8230,7 +8461,7 @@ type Deletions struct {
 
 func (x *Deletions) Reset() {
 	*x = Deletions{}
-	mi := &file_varvepb_varve_proto_msgTypes[106]
+	mi := &file_varvepb_varve_proto_msgTypes[109]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8242,7 +8473,7 @@ func (x *Deletions) String() string {
 func (*Deletions) ProtoMessage() {}
 
 func (x *Deletions) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[106]
+	mi := &file_varvepb_varve_proto_msgTypes[109]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8255,7 +8486,7 @@ func (x *Deletions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deletions.ProtoReflect.Descriptor instead.
 func (*Deletions) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{106}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{109}
 }
 
 func (x *Deletions) GetUpTo() uint64 {
@@ -8304,7 +8535,7 @@ type Deletion struct {
 
 func (x *Deletion) Reset() {
 	*x = Deletion{}
-	mi := &file_varvepb_varve_proto_msgTypes[107]
+	mi := &file_varvepb_varve_proto_msgTypes[110]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8316,7 +8547,7 @@ func (x *Deletion) String() string {
 func (*Deletion) ProtoMessage() {}
 
 func (x *Deletion) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[107]
+	mi := &file_varvepb_varve_proto_msgTypes[110]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8329,7 +8560,7 @@ func (x *Deletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deletion.ProtoReflect.Descriptor instead.
 func (*Deletion) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{107}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{110}
 }
 
 func (x *Deletion) GetPath() string {
@@ -8372,7 +8603,7 @@ type FeedVersion struct {
 
 func (x *FeedVersion) Reset() {
 	*x = FeedVersion{}
-	mi := &file_varvepb_varve_proto_msgTypes[108]
+	mi := &file_varvepb_varve_proto_msgTypes[111]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8384,7 +8615,7 @@ func (x *FeedVersion) String() string {
 func (*FeedVersion) ProtoMessage() {}
 
 func (x *FeedVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[108]
+	mi := &file_varvepb_varve_proto_msgTypes[111]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8397,7 +8628,7 @@ func (x *FeedVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedVersion.ProtoReflect.Descriptor instead.
 func (*FeedVersion) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{108}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{111}
 }
 
 func (x *FeedVersion) GetEntry() *LogEntry {
@@ -8457,7 +8688,7 @@ type FeedChange struct {
 
 func (x *FeedChange) Reset() {
 	*x = FeedChange{}
-	mi := &file_varvepb_varve_proto_msgTypes[109]
+	mi := &file_varvepb_varve_proto_msgTypes[112]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8469,7 +8700,7 @@ func (x *FeedChange) String() string {
 func (*FeedChange) ProtoMessage() {}
 
 func (x *FeedChange) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[109]
+	mi := &file_varvepb_varve_proto_msgTypes[112]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8482,7 +8713,7 @@ func (x *FeedChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedChange.ProtoReflect.Descriptor instead.
 func (*FeedChange) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{109}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{112}
 }
 
 func (x *FeedChange) GetFile() *File {
@@ -8532,7 +8763,7 @@ type MergeRules struct {
 
 func (x *MergeRules) Reset() {
 	*x = MergeRules{}
-	mi := &file_varvepb_varve_proto_msgTypes[110]
+	mi := &file_varvepb_varve_proto_msgTypes[113]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8544,7 +8775,7 @@ func (x *MergeRules) String() string {
 func (*MergeRules) ProtoMessage() {}
 
 func (x *MergeRules) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[110]
+	mi := &file_varvepb_varve_proto_msgTypes[113]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8557,7 +8788,7 @@ func (x *MergeRules) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeRules.ProtoReflect.Descriptor instead.
 func (*MergeRules) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{110}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{113}
 }
 
 func (x *MergeRules) GetConditional() bool {
@@ -8613,7 +8844,7 @@ type Mirror struct {
 
 func (x *Mirror) Reset() {
 	*x = Mirror{}
-	mi := &file_varvepb_varve_proto_msgTypes[111]
+	mi := &file_varvepb_varve_proto_msgTypes[114]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8625,7 +8856,7 @@ func (x *Mirror) String() string {
 func (*Mirror) ProtoMessage() {}
 
 func (x *Mirror) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[111]
+	mi := &file_varvepb_varve_proto_msgTypes[114]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8638,7 +8869,7 @@ func (x *Mirror) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mirror.ProtoReflect.Descriptor instead.
 func (*Mirror) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{111}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{114}
 }
 
 func (x *Mirror) GetSourceId() uint64 {
@@ -8695,7 +8926,7 @@ type StagedVersion struct {
 
 func (x *StagedVersion) Reset() {
 	*x = StagedVersion{}
-	mi := &file_varvepb_varve_proto_msgTypes[112]
+	mi := &file_varvepb_varve_proto_msgTypes[115]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8707,7 +8938,7 @@ func (x *StagedVersion) String() string {
 func (*StagedVersion) ProtoMessage() {}
 
 func (x *StagedVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[112]
+	mi := &file_varvepb_varve_proto_msgTypes[115]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8720,7 +8951,7 @@ func (x *StagedVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagedVersion.ProtoReflect.Descriptor instead.
 func (*StagedVersion) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{112}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{115}
 }
 
 func (x *StagedVersion) GetEntry() *LogEntry {
@@ -8770,7 +9001,7 @@ type ImportRequest struct {
 
 func (x *ImportRequest) Reset() {
 	*x = ImportRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[113]
+	mi := &file_varvepb_varve_proto_msgTypes[116]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8782,7 +9013,7 @@ func (x *ImportRequest) String() string {
 func (*ImportRequest) ProtoMessage() {}
 
 func (x *ImportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[113]
+	mi := &file_varvepb_varve_proto_msgTypes[116]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8795,7 +9026,7 @@ func (x *ImportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportRequest.ProtoReflect.Descriptor instead.
 func (*ImportRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{113}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{116}
 }
 
 func (x *ImportRequest) GetNamespace() string {
@@ -9012,7 +9243,7 @@ type ImportVersions struct {
 
 func (x *ImportVersions) Reset() {
 	*x = ImportVersions{}
-	mi := &file_varvepb_varve_proto_msgTypes[114]
+	mi := &file_varvepb_varve_proto_msgTypes[117]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9024,7 +9255,7 @@ func (x *ImportVersions) String() string {
 func (*ImportVersions) ProtoMessage() {}
 
 func (x *ImportVersions) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[114]
+	mi := &file_varvepb_varve_proto_msgTypes[117]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9037,7 +9268,7 @@ func (x *ImportVersions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportVersions.ProtoReflect.Descriptor instead.
 func (*ImportVersions) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{114}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{117}
 }
 
 func (x *ImportVersions) GetVersions() []*FeedVersion {
@@ -9058,7 +9289,7 @@ type ImportBegin struct {
 
 func (x *ImportBegin) Reset() {
 	*x = ImportBegin{}
-	mi := &file_varvepb_varve_proto_msgTypes[115]
+	mi := &file_varvepb_varve_proto_msgTypes[118]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9070,7 +9301,7 @@ func (x *ImportBegin) String() string {
 func (*ImportBegin) ProtoMessage() {}
 
 func (x *ImportBegin) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[115]
+	mi := &file_varvepb_varve_proto_msgTypes[118]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9083,7 +9314,7 @@ func (x *ImportBegin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportBegin.ProtoReflect.Descriptor instead.
 func (*ImportBegin) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{115}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{118}
 }
 
 func (x *ImportBegin) GetBranch() *Transaction {
@@ -9108,7 +9339,7 @@ type ImportPart struct {
 
 func (x *ImportPart) Reset() {
 	*x = ImportPart{}
-	mi := &file_varvepb_varve_proto_msgTypes[116]
+	mi := &file_varvepb_varve_proto_msgTypes[119]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9120,7 +9351,7 @@ func (x *ImportPart) String() string {
 func (*ImportPart) ProtoMessage() {}
 
 func (x *ImportPart) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[116]
+	mi := &file_varvepb_varve_proto_msgTypes[119]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9133,7 +9364,7 @@ func (x *ImportPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportPart.ProtoReflect.Descriptor instead.
 func (*ImportPart) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{116}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{119}
 }
 
 func (x *ImportPart) GetTransaction() string {
@@ -9176,7 +9407,7 @@ type ImportLost struct {
 
 func (x *ImportLost) Reset() {
 	*x = ImportLost{}
-	mi := &file_varvepb_varve_proto_msgTypes[117]
+	mi := &file_varvepb_varve_proto_msgTypes[120]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9188,7 +9419,7 @@ func (x *ImportLost) String() string {
 func (*ImportLost) ProtoMessage() {}
 
 func (x *ImportLost) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[117]
+	mi := &file_varvepb_varve_proto_msgTypes[120]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9201,7 +9432,7 @@ func (x *ImportLost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportLost.ProtoReflect.Descriptor instead.
 func (*ImportLost) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{117}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{120}
 }
 
 func (x *ImportLost) GetTransaction() string {
@@ -9228,7 +9459,7 @@ type ImportSnapshots struct {
 
 func (x *ImportSnapshots) Reset() {
 	*x = ImportSnapshots{}
-	mi := &file_varvepb_varve_proto_msgTypes[118]
+	mi := &file_varvepb_varve_proto_msgTypes[121]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9240,7 +9471,7 @@ func (x *ImportSnapshots) String() string {
 func (*ImportSnapshots) ProtoMessage() {}
 
 func (x *ImportSnapshots) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[118]
+	mi := &file_varvepb_varve_proto_msgTypes[121]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9253,7 +9484,7 @@ func (x *ImportSnapshots) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportSnapshots.ProtoReflect.Descriptor instead.
 func (*ImportSnapshots) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{118}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{121}
 }
 
 func (x *ImportSnapshots) GetSnapshots() []*Snapshot {
@@ -9274,7 +9505,7 @@ type ImportKept struct {
 
 func (x *ImportKept) Reset() {
 	*x = ImportKept{}
-	mi := &file_varvepb_varve_proto_msgTypes[119]
+	mi := &file_varvepb_varve_proto_msgTypes[122]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9286,7 +9517,7 @@ func (x *ImportKept) String() string {
 func (*ImportKept) ProtoMessage() {}
 
 func (x *ImportKept) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[119]
+	mi := &file_varvepb_varve_proto_msgTypes[122]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9299,7 +9530,7 @@ func (x *ImportKept) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportKept.ProtoReflect.Descriptor instead.
 func (*ImportKept) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{119}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{122}
 }
 
 func (x *ImportKept) GetListed() []*Kept {
@@ -9326,7 +9557,7 @@ type ImportFinish struct {
 
 func (x *ImportFinish) Reset() {
 	*x = ImportFinish{}
-	mi := &file_varvepb_varve_proto_msgTypes[120]
+	mi := &file_varvepb_varve_proto_msgTypes[123]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9338,7 +9569,7 @@ func (x *ImportFinish) String() string {
 func (*ImportFinish) ProtoMessage() {}
 
 func (x *ImportFinish) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[120]
+	mi := &file_varvepb_varve_proto_msgTypes[123]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9351,7 +9582,7 @@ func (x *ImportFinish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportFinish.ProtoReflect.Descriptor instead.
 func (*ImportFinish) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{120}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{123}
 }
 
 func (x *ImportFinish) GetHead() uint64 {
@@ -9390,7 +9621,7 @@ type GetUpgradeRequest struct {
 
 func (x *GetUpgradeRequest) Reset() {
 	*x = GetUpgradeRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[121]
+	mi := &file_varvepb_varve_proto_msgTypes[124]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9402,7 +9633,7 @@ func (x *GetUpgradeRequest) String() string {
 func (*GetUpgradeRequest) ProtoMessage() {}
 
 func (x *GetUpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[121]
+	mi := &file_varvepb_varve_proto_msgTypes[124]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9415,7 +9646,7 @@ func (x *GetUpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUpgradeRequest.ProtoReflect.Descriptor instead.
 func (*GetUpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{121}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{124}
 }
 
 type FinishUpgradeRequest struct {
@@ -9426,7 +9657,7 @@ type FinishUpgradeRequest struct {
 
 func (x *FinishUpgradeRequest) Reset() {
 	*x = FinishUpgradeRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[122]
+	mi := &file_varvepb_varve_proto_msgTypes[125]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9438,7 +9669,7 @@ func (x *FinishUpgradeRequest) String() string {
 func (*FinishUpgradeRequest) ProtoMessage() {}
 
 func (x *FinishUpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[122]
+	mi := &file_varvepb_varve_proto_msgTypes[125]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9451,7 +9682,7 @@ func (x *FinishUpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishUpgradeRequest.ProtoReflect.Descriptor instead.
 func (*FinishUpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{122}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{125}
 }
 
 type Upgrade struct {
@@ -9474,7 +9705,7 @@ type Upgrade struct {
 
 func (x *Upgrade) Reset() {
 	*x = Upgrade{}
-	mi := &file_varvepb_varve_proto_msgTypes[123]
+	mi := &file_varvepb_varve_proto_msgTypes[126]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9486,7 +9717,7 @@ func (x *Upgrade) String() string {
 func (*Upgrade) ProtoMessage() {}
 
 func (x *Upgrade) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[123]
+	mi := &file_varvepb_varve_proto_msgTypes[126]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9499,7 +9730,7 @@ func (x *Upgrade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upgrade.ProtoReflect.Descriptor instead.
 func (*Upgrade) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{123}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{126}
 }
 
 func (x *Upgrade) GetLevel() uint32 {
@@ -9565,7 +9796,7 @@ type LeftBehind struct {
 
 func (x *LeftBehind) Reset() {
 	*x = LeftBehind{}
-	mi := &file_varvepb_varve_proto_msgTypes[124]
+	mi := &file_varvepb_varve_proto_msgTypes[127]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9577,7 +9808,7 @@ func (x *LeftBehind) String() string {
 func (*LeftBehind) ProtoMessage() {}
 
 func (x *LeftBehind) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[124]
+	mi := &file_varvepb_varve_proto_msgTypes[127]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9590,7 +9821,7 @@ func (x *LeftBehind) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeftBehind.ProtoReflect.Descriptor instead.
 func (*LeftBehind) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{124}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{127}
 }
 
 func (x *LeftBehind) GetWhat() string {
@@ -9626,7 +9857,7 @@ type NodeBuild struct {
 
 func (x *NodeBuild) Reset() {
 	*x = NodeBuild{}
-	mi := &file_varvepb_varve_proto_msgTypes[125]
+	mi := &file_varvepb_varve_proto_msgTypes[128]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9638,7 +9869,7 @@ func (x *NodeBuild) String() string {
 func (*NodeBuild) ProtoMessage() {}
 
 func (x *NodeBuild) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[125]
+	mi := &file_varvepb_varve_proto_msgTypes[128]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9651,7 +9882,7 @@ func (x *NodeBuild) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeBuild.ProtoReflect.Descriptor instead.
 func (*NodeBuild) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{125}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{128}
 }
 
 func (x *NodeBuild) GetName() string {
@@ -9783,7 +10014,7 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"seen_epoch\x18d \x01(\x04H\x00R\tseenEpoch\x88\x01\x01B\r\n" +
 	"\v_seen_epoch\"\x13\n" +
 	"\x11SetPublicResponse\"\x0f\n" +
-	"\rStatusRequest\"\xce\n" +
+	"\rStatusRequest\"\xfc\n" +
 	"\n" +
 	"\x0eStatusResponse\x12\x1d\n" +
 	"\n" +
@@ -9824,13 +10055,19 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"writeP50Ms\x12 \n" +
 	"\fwrite_p99_ms\x18$ \x01(\rR\n" +
 	"writeP99Ms\x12G\n" +
-	"\x11open_transactions\x18x \x03(\v2\x1a.varve.v1.OpenTransactionsR\x10openTransactions\x1a9\n" +
+	"\x11open_transactions\x18x \x03(\v2\x1a.varve.v1.OpenTransactionsR\x10openTransactions\x12,\n" +
+	"\abalance\x18\x91\x01 \x01(\v2\x11.varve.v1.BalanceR\abalance\x1a9\n" +
 	"\vBuildsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1aD\n" +
 	"\x16RefusalsPerSecondEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"@\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"i\n" +
+	"\aBalance\x12\x1d\n" +
+	"\n" +
+	"least_full\x18\x01 \x01(\x01R\tleastFull\x12\x1b\n" +
+	"\tmost_full\x18\x02 \x01(\x01R\bmostFull\x12\"\n" +
+	"\rbytes_to_move\x18\x03 \x01(\x04R\vbytesToMove\"@\n" +
 	"\x04Zone\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\rR\x05nodes\x12\x0e\n" +
@@ -9873,7 +10110,7 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x1a\n" +
 	"\bseverity\x18\x02 \x01(\tR\bseverity\x12\x18\n" +
 	"\amessage\x18\x03 \x01(\tR\amessage\x12\x16\n" +
-	"\x06remedy\x18\x04 \x01(\tR\x06remedy\"\xeb\x02\n" +
+	"\x06remedy\x18\x04 \x01(\tR\x06remedy\"\xbc\x03\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -9892,7 +10129,9 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\x04cell\x18\x14 \x01(\rR\x04cell\x12\x13\n" +
 	"\x04slow\x18\xdc\x01 \x03(\tR\x04slow\x12\x1e\n" +
 	"\n" +
-	"slow_cause\x18\xdd\x01 \x01(\tR\tslowCause\"\x12\n" +
+	"slow_cause\x18\xdd\x01 \x01(\tR\tslowCause\x12\x13\n" +
+	"\x04full\x18\x91\x01 \x01(\x01R\x04full\x12:\n" +
+	"\x19maintenance_until_unix_ms\x18\x92\x01 \x01(\x03R\x16maintenanceUntilUnixMs\"\x12\n" +
 	"\x10ListNodesRequest\"9\n" +
 	"\x11ListNodesResponse\x12$\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x0e.varve.v1.NodeR\x05nodes\"q\n" +
@@ -9952,7 +10191,19 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\x05names\x18\x01 \x03(\tR\x05names\"<\n" +
 	"\x10OkToStopResponse\x12\x0e\n" +
 	"\x02ok\x18\x01 \x01(\bR\x02ok\x12\x18\n" +
-	"\areasons\x18\x02 \x03(\tR\areasons\"4\n" +
+	"\areasons\x18\x02 \x03(\tR\areasons\"\xa6\x01\n" +
+	"\x14MaintainNodesRequest\x12\x14\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\x12\x12\n" +
+	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x1f\n" +
+	"\vduration_ms\x18\x03 \x01(\x04R\n" +
+	"durationMs\x12\x10\n" +
+	"\x03end\x18\x04 \x01(\bR\x03end\x12\"\n" +
+	"\n" +
+	"seen_epoch\x18d \x01(\x04H\x00R\tseenEpoch\x88\x01\x01B\r\n" +
+	"\v_seen_epoch\"Q\n" +
+	"\x15MaintainNodesResponse\x12\x14\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\x12\"\n" +
+	"\runtil_unix_ms\x18\x02 \x01(\x03R\vuntilUnixMs\"4\n" +
 	"\x06Scheme\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\rR\x04data\x12\x16\n" +
 	"\x06parity\x18\x02 \x01(\rR\x06parity\"\x9a\x05\n" +
@@ -10325,9 +10576,10 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\x06author\x18\t \x01(\tR\x06author\x12!\n" +
 	"\tbranch_id\x18\xc9\x04 \x01(\x04H\x00R\bbranchId\x88\x01\x01B\f\n" +
 	"\n" +
-	"_branch_id\",\n" +
+	"_branch_id\"C\n" +
 	"\fAuditRequest\x12\x1c\n" +
-	"\tnamespace\x18\x01 \x01(\tR\tnamespace\"\xf8\x02\n" +
+	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x15\n" +
+	"\x05quick\x18\x91\x01 \x01(\bR\x05quick\"\xf8\x02\n" +
 	"\rAuditResponse\x12\x14\n" +
 	"\x05clean\x18\x01 \x01(\bR\x05clean\x12\x16\n" +
 	"\x06faults\x18\x02 \x03(\tR\x06faults\x12\x1f\n" +
@@ -10568,7 +10820,7 @@ func file_varvepb_varve_proto_rawDescGZIP() []byte {
 }
 
 var file_varvepb_varve_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_varvepb_varve_proto_msgTypes = make([]protoimpl.MessageInfo, 132)
+var file_varvepb_varve_proto_msgTypes = make([]protoimpl.MessageInfo, 135)
 var file_varvepb_varve_proto_goTypes = []any{
 	(Right)(0),                       // 0: varve.v1.Right
 	(EndedBranch_Role)(0),            // 1: varve.v1.EndedBranch.Role
@@ -10594,315 +10846,319 @@ var file_varvepb_varve_proto_goTypes = []any{
 	(*SetPublicResponse)(nil),        // 21: varve.v1.SetPublicResponse
 	(*StatusRequest)(nil),            // 22: varve.v1.StatusRequest
 	(*StatusResponse)(nil),           // 23: varve.v1.StatusResponse
-	(*Zone)(nil),                     // 24: varve.v1.Zone
-	(*Margin)(nil),                   // 25: varve.v1.Margin
-	(*RepairProgress)(nil),           // 26: varve.v1.RepairProgress
-	(*Backlog)(nil),                  // 27: varve.v1.Backlog
-	(*HotNamespace)(nil),             // 28: varve.v1.HotNamespace
-	(*OpenTransactions)(nil),         // 29: varve.v1.OpenTransactions
-	(*Home)(nil),                     // 30: varve.v1.Home
-	(*Problem)(nil),                  // 31: varve.v1.Problem
-	(*Node)(nil),                     // 32: varve.v1.Node
-	(*ListNodesRequest)(nil),         // 33: varve.v1.ListNodesRequest
-	(*ListNodesResponse)(nil),        // 34: varve.v1.ListNodesResponse
-	(*DrainNodeRequest)(nil),         // 35: varve.v1.DrainNodeRequest
-	(*GetDrainRequest)(nil),          // 36: varve.v1.GetDrainRequest
-	(*Drain)(nil),                    // 37: varve.v1.Drain
-	(*RemoveNodeRequest)(nil),        // 38: varve.v1.RemoveNodeRequest
-	(*NodeToRemove)(nil),             // 39: varve.v1.NodeToRemove
-	(*RemoveNodeResponse)(nil),       // 40: varve.v1.RemoveNodeResponse
-	(*Recovery)(nil),                 // 41: varve.v1.Recovery
-	(*RecoverNamespaceRequest)(nil),  // 42: varve.v1.RecoverNamespaceRequest
-	(*RecoverNamespaceResponse)(nil), // 43: varve.v1.RecoverNamespaceResponse
-	(*RecoverRootRequest)(nil),       // 44: varve.v1.RecoverRootRequest
-	(*RecoverRootResponse)(nil),      // 45: varve.v1.RecoverRootResponse
-	(*OkToStopRequest)(nil),          // 46: varve.v1.OkToStopRequest
-	(*OkToStopResponse)(nil),         // 47: varve.v1.OkToStopResponse
-	(*Scheme)(nil),                   // 48: varve.v1.Scheme
-	(*Settings)(nil),                 // 49: varve.v1.Settings
-	(*Namespace)(nil),                // 50: varve.v1.Namespace
-	(*CreateNamespaceRequest)(nil),   // 51: varve.v1.CreateNamespaceRequest
-	(*GetNamespaceRequest)(nil),      // 52: varve.v1.GetNamespaceRequest
-	(*ListNamespacesRequest)(nil),    // 53: varve.v1.ListNamespacesRequest
-	(*ListNamespacesResponse)(nil),   // 54: varve.v1.ListNamespacesResponse
-	(*UpdateNamespaceRequest)(nil),   // 55: varve.v1.UpdateNamespaceRequest
-	(*DeleteNamespaceRequest)(nil),   // 56: varve.v1.DeleteNamespaceRequest
-	(*DeleteNamespaceResponse)(nil),  // 57: varve.v1.DeleteNamespaceResponse
-	(*Change)(nil),                   // 58: varve.v1.Change
-	(*Seen)(nil),                     // 59: varve.v1.Seen
-	(*Put)(nil),                      // 60: varve.v1.Put
-	(*Delete)(nil),                   // 61: varve.v1.Delete
-	(*Copy)(nil),                     // 62: varve.v1.Copy
-	(*Restore)(nil),                  // 63: varve.v1.Restore
-	(*CommitOptions)(nil),            // 64: varve.v1.CommitOptions
-	(*CommitRequest)(nil),            // 65: varve.v1.CommitRequest
-	(*PublishPart)(nil),              // 66: varve.v1.PublishPart
-	(*SettleRequest)(nil),            // 67: varve.v1.SettleRequest
-	(*StatRequest)(nil),              // 68: varve.v1.StatRequest
-	(*StatResponse)(nil),             // 69: varve.v1.StatResponse
-	(*File)(nil),                     // 70: varve.v1.File
-	(*Block)(nil),                    // 71: varve.v1.Block
-	(*ListRequest)(nil),              // 72: varve.v1.ListRequest
-	(*ListResponse)(nil),             // 73: varve.v1.ListResponse
-	(*ReadFilesRequest)(nil),         // 74: varve.v1.ReadFilesRequest
-	(*ReadFilesResponse)(nil),        // 75: varve.v1.ReadFilesResponse
-	(*Content)(nil),                  // 76: varve.v1.Content
-	(*CreateSnapshotRequest)(nil),    // 77: varve.v1.CreateSnapshotRequest
-	(*DeleteSnapshotRequest)(nil),    // 78: varve.v1.DeleteSnapshotRequest
-	(*ListSnapshotsRequest)(nil),     // 79: varve.v1.ListSnapshotsRequest
-	(*ListSnapshotsResponse)(nil),    // 80: varve.v1.ListSnapshotsResponse
-	(*Snapshot)(nil),                 // 81: varve.v1.Snapshot
-	(*LogRequest)(nil),               // 82: varve.v1.LogRequest
-	(*LogResponse)(nil),              // 83: varve.v1.LogResponse
-	(*LogEntry)(nil),                 // 84: varve.v1.LogEntry
-	(*Kept)(nil),                     // 85: varve.v1.Kept
-	(*DiffRequest)(nil),              // 86: varve.v1.DiffRequest
-	(*DiffResponse)(nil),             // 87: varve.v1.DiffResponse
-	(*Contested)(nil),                // 88: varve.v1.Contested
-	(*Difference)(nil),               // 89: varve.v1.Difference
-	(*FindBlocksRequest)(nil),        // 90: varve.v1.FindBlocksRequest
-	(*FindBlocksResponse)(nil),       // 91: varve.v1.FindBlocksResponse
-	(*BeginTransactionRequest)(nil),  // 92: varve.v1.BeginTransactionRequest
-	(*CommitTransactionRequest)(nil), // 93: varve.v1.CommitTransactionRequest
-	(*TransactionRequest)(nil),       // 94: varve.v1.TransactionRequest
-	(*AbortTransactionResponse)(nil), // 95: varve.v1.AbortTransactionResponse
-	(*ListTransactionsRequest)(nil),  // 96: varve.v1.ListTransactionsRequest
-	(*ListTransactionsResponse)(nil), // 97: varve.v1.ListTransactionsResponse
-	(*Transaction)(nil),              // 98: varve.v1.Transaction
-	(*AuditRequest)(nil),             // 99: varve.v1.AuditRequest
-	(*AuditResponse)(nil),            // 100: varve.v1.AuditResponse
-	(*FeedRequest)(nil),              // 101: varve.v1.FeedRequest
-	(*FeedResponse)(nil),             // 102: varve.v1.FeedResponse
-	(*FeedKeysRequest)(nil),          // 103: varve.v1.FeedKeysRequest
-	(*UsedKeys)(nil),                 // 104: varve.v1.UsedKeys
-	(*UsedKey)(nil),                  // 105: varve.v1.UsedKey
-	(*KeysPlace)(nil),                // 106: varve.v1.KeysPlace
-	(*EndedBranches)(nil),            // 107: varve.v1.EndedBranches
-	(*EndedBranch)(nil),              // 108: varve.v1.EndedBranch
-	(*Deletions)(nil),                // 109: varve.v1.Deletions
-	(*Deletion)(nil),                 // 110: varve.v1.Deletion
-	(*FeedVersion)(nil),              // 111: varve.v1.FeedVersion
-	(*FeedChange)(nil),               // 112: varve.v1.FeedChange
-	(*MergeRules)(nil),               // 113: varve.v1.MergeRules
-	(*Mirror)(nil),                   // 114: varve.v1.Mirror
-	(*StagedVersion)(nil),            // 115: varve.v1.StagedVersion
-	(*ImportRequest)(nil),            // 116: varve.v1.ImportRequest
-	(*ImportVersions)(nil),           // 117: varve.v1.ImportVersions
-	(*ImportBegin)(nil),              // 118: varve.v1.ImportBegin
-	(*ImportPart)(nil),               // 119: varve.v1.ImportPart
-	(*ImportLost)(nil),               // 120: varve.v1.ImportLost
-	(*ImportSnapshots)(nil),          // 121: varve.v1.ImportSnapshots
-	(*ImportKept)(nil),               // 122: varve.v1.ImportKept
-	(*ImportFinish)(nil),             // 123: varve.v1.ImportFinish
-	(*GetUpgradeRequest)(nil),        // 124: varve.v1.GetUpgradeRequest
-	(*FinishUpgradeRequest)(nil),     // 125: varve.v1.FinishUpgradeRequest
-	(*Upgrade)(nil),                  // 126: varve.v1.Upgrade
-	(*LeftBehind)(nil),               // 127: varve.v1.LeftBehind
-	(*NodeBuild)(nil),                // 128: varve.v1.NodeBuild
-	nil,                              // 129: varve.v1.StatusResponse.BuildsEntry
-	nil,                              // 130: varve.v1.StatusResponse.RefusalsPerSecondEntry
-	nil,                              // 131: varve.v1.Put.MetadataEntry
-	nil,                              // 132: varve.v1.Put.S3HeadersEntry
-	nil,                              // 133: varve.v1.File.MetadataEntry
-	nil,                              // 134: varve.v1.File.S3HeadersEntry
+	(*Balance)(nil),                  // 24: varve.v1.Balance
+	(*Zone)(nil),                     // 25: varve.v1.Zone
+	(*Margin)(nil),                   // 26: varve.v1.Margin
+	(*RepairProgress)(nil),           // 27: varve.v1.RepairProgress
+	(*Backlog)(nil),                  // 28: varve.v1.Backlog
+	(*HotNamespace)(nil),             // 29: varve.v1.HotNamespace
+	(*OpenTransactions)(nil),         // 30: varve.v1.OpenTransactions
+	(*Home)(nil),                     // 31: varve.v1.Home
+	(*Problem)(nil),                  // 32: varve.v1.Problem
+	(*Node)(nil),                     // 33: varve.v1.Node
+	(*ListNodesRequest)(nil),         // 34: varve.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),        // 35: varve.v1.ListNodesResponse
+	(*DrainNodeRequest)(nil),         // 36: varve.v1.DrainNodeRequest
+	(*GetDrainRequest)(nil),          // 37: varve.v1.GetDrainRequest
+	(*Drain)(nil),                    // 38: varve.v1.Drain
+	(*RemoveNodeRequest)(nil),        // 39: varve.v1.RemoveNodeRequest
+	(*NodeToRemove)(nil),             // 40: varve.v1.NodeToRemove
+	(*RemoveNodeResponse)(nil),       // 41: varve.v1.RemoveNodeResponse
+	(*Recovery)(nil),                 // 42: varve.v1.Recovery
+	(*RecoverNamespaceRequest)(nil),  // 43: varve.v1.RecoverNamespaceRequest
+	(*RecoverNamespaceResponse)(nil), // 44: varve.v1.RecoverNamespaceResponse
+	(*RecoverRootRequest)(nil),       // 45: varve.v1.RecoverRootRequest
+	(*RecoverRootResponse)(nil),      // 46: varve.v1.RecoverRootResponse
+	(*OkToStopRequest)(nil),          // 47: varve.v1.OkToStopRequest
+	(*OkToStopResponse)(nil),         // 48: varve.v1.OkToStopResponse
+	(*MaintainNodesRequest)(nil),     // 49: varve.v1.MaintainNodesRequest
+	(*MaintainNodesResponse)(nil),    // 50: varve.v1.MaintainNodesResponse
+	(*Scheme)(nil),                   // 51: varve.v1.Scheme
+	(*Settings)(nil),                 // 52: varve.v1.Settings
+	(*Namespace)(nil),                // 53: varve.v1.Namespace
+	(*CreateNamespaceRequest)(nil),   // 54: varve.v1.CreateNamespaceRequest
+	(*GetNamespaceRequest)(nil),      // 55: varve.v1.GetNamespaceRequest
+	(*ListNamespacesRequest)(nil),    // 56: varve.v1.ListNamespacesRequest
+	(*ListNamespacesResponse)(nil),   // 57: varve.v1.ListNamespacesResponse
+	(*UpdateNamespaceRequest)(nil),   // 58: varve.v1.UpdateNamespaceRequest
+	(*DeleteNamespaceRequest)(nil),   // 59: varve.v1.DeleteNamespaceRequest
+	(*DeleteNamespaceResponse)(nil),  // 60: varve.v1.DeleteNamespaceResponse
+	(*Change)(nil),                   // 61: varve.v1.Change
+	(*Seen)(nil),                     // 62: varve.v1.Seen
+	(*Put)(nil),                      // 63: varve.v1.Put
+	(*Delete)(nil),                   // 64: varve.v1.Delete
+	(*Copy)(nil),                     // 65: varve.v1.Copy
+	(*Restore)(nil),                  // 66: varve.v1.Restore
+	(*CommitOptions)(nil),            // 67: varve.v1.CommitOptions
+	(*CommitRequest)(nil),            // 68: varve.v1.CommitRequest
+	(*PublishPart)(nil),              // 69: varve.v1.PublishPart
+	(*SettleRequest)(nil),            // 70: varve.v1.SettleRequest
+	(*StatRequest)(nil),              // 71: varve.v1.StatRequest
+	(*StatResponse)(nil),             // 72: varve.v1.StatResponse
+	(*File)(nil),                     // 73: varve.v1.File
+	(*Block)(nil),                    // 74: varve.v1.Block
+	(*ListRequest)(nil),              // 75: varve.v1.ListRequest
+	(*ListResponse)(nil),             // 76: varve.v1.ListResponse
+	(*ReadFilesRequest)(nil),         // 77: varve.v1.ReadFilesRequest
+	(*ReadFilesResponse)(nil),        // 78: varve.v1.ReadFilesResponse
+	(*Content)(nil),                  // 79: varve.v1.Content
+	(*CreateSnapshotRequest)(nil),    // 80: varve.v1.CreateSnapshotRequest
+	(*DeleteSnapshotRequest)(nil),    // 81: varve.v1.DeleteSnapshotRequest
+	(*ListSnapshotsRequest)(nil),     // 82: varve.v1.ListSnapshotsRequest
+	(*ListSnapshotsResponse)(nil),    // 83: varve.v1.ListSnapshotsResponse
+	(*Snapshot)(nil),                 // 84: varve.v1.Snapshot
+	(*LogRequest)(nil),               // 85: varve.v1.LogRequest
+	(*LogResponse)(nil),              // 86: varve.v1.LogResponse
+	(*LogEntry)(nil),                 // 87: varve.v1.LogEntry
+	(*Kept)(nil),                     // 88: varve.v1.Kept
+	(*DiffRequest)(nil),              // 89: varve.v1.DiffRequest
+	(*DiffResponse)(nil),             // 90: varve.v1.DiffResponse
+	(*Contested)(nil),                // 91: varve.v1.Contested
+	(*Difference)(nil),               // 92: varve.v1.Difference
+	(*FindBlocksRequest)(nil),        // 93: varve.v1.FindBlocksRequest
+	(*FindBlocksResponse)(nil),       // 94: varve.v1.FindBlocksResponse
+	(*BeginTransactionRequest)(nil),  // 95: varve.v1.BeginTransactionRequest
+	(*CommitTransactionRequest)(nil), // 96: varve.v1.CommitTransactionRequest
+	(*TransactionRequest)(nil),       // 97: varve.v1.TransactionRequest
+	(*AbortTransactionResponse)(nil), // 98: varve.v1.AbortTransactionResponse
+	(*ListTransactionsRequest)(nil),  // 99: varve.v1.ListTransactionsRequest
+	(*ListTransactionsResponse)(nil), // 100: varve.v1.ListTransactionsResponse
+	(*Transaction)(nil),              // 101: varve.v1.Transaction
+	(*AuditRequest)(nil),             // 102: varve.v1.AuditRequest
+	(*AuditResponse)(nil),            // 103: varve.v1.AuditResponse
+	(*FeedRequest)(nil),              // 104: varve.v1.FeedRequest
+	(*FeedResponse)(nil),             // 105: varve.v1.FeedResponse
+	(*FeedKeysRequest)(nil),          // 106: varve.v1.FeedKeysRequest
+	(*UsedKeys)(nil),                 // 107: varve.v1.UsedKeys
+	(*UsedKey)(nil),                  // 108: varve.v1.UsedKey
+	(*KeysPlace)(nil),                // 109: varve.v1.KeysPlace
+	(*EndedBranches)(nil),            // 110: varve.v1.EndedBranches
+	(*EndedBranch)(nil),              // 111: varve.v1.EndedBranch
+	(*Deletions)(nil),                // 112: varve.v1.Deletions
+	(*Deletion)(nil),                 // 113: varve.v1.Deletion
+	(*FeedVersion)(nil),              // 114: varve.v1.FeedVersion
+	(*FeedChange)(nil),               // 115: varve.v1.FeedChange
+	(*MergeRules)(nil),               // 116: varve.v1.MergeRules
+	(*Mirror)(nil),                   // 117: varve.v1.Mirror
+	(*StagedVersion)(nil),            // 118: varve.v1.StagedVersion
+	(*ImportRequest)(nil),            // 119: varve.v1.ImportRequest
+	(*ImportVersions)(nil),           // 120: varve.v1.ImportVersions
+	(*ImportBegin)(nil),              // 121: varve.v1.ImportBegin
+	(*ImportPart)(nil),               // 122: varve.v1.ImportPart
+	(*ImportLost)(nil),               // 123: varve.v1.ImportLost
+	(*ImportSnapshots)(nil),          // 124: varve.v1.ImportSnapshots
+	(*ImportKept)(nil),               // 125: varve.v1.ImportKept
+	(*ImportFinish)(nil),             // 126: varve.v1.ImportFinish
+	(*GetUpgradeRequest)(nil),        // 127: varve.v1.GetUpgradeRequest
+	(*FinishUpgradeRequest)(nil),     // 128: varve.v1.FinishUpgradeRequest
+	(*Upgrade)(nil),                  // 129: varve.v1.Upgrade
+	(*LeftBehind)(nil),               // 130: varve.v1.LeftBehind
+	(*NodeBuild)(nil),                // 131: varve.v1.NodeBuild
+	nil,                              // 132: varve.v1.StatusResponse.BuildsEntry
+	nil,                              // 133: varve.v1.StatusResponse.RefusalsPerSecondEntry
+	nil,                              // 134: varve.v1.Put.MetadataEntry
+	nil,                              // 135: varve.v1.Put.S3HeadersEntry
+	nil,                              // 136: varve.v1.File.MetadataEntry
+	nil,                              // 137: varve.v1.File.S3HeadersEntry
 }
 var file_varvepb_varve_proto_depIdxs = []int32{
 	4,   // 0: varve.v1.Failure.error:type_name -> varve.v1.Error
 	5,   // 1: varve.v1.Error.paths:type_name -> varve.v1.PathVersion
 	12,  // 2: varve.v1.ListLostResponse.files:type_name -> varve.v1.LostFile
-	71,  // 3: varve.v1.LostFile.blocks:type_name -> varve.v1.Block
+	74,  // 3: varve.v1.LostFile.blocks:type_name -> varve.v1.Block
 	0,   // 4: varve.v1.Grant.right:type_name -> varve.v1.Right
 	13,  // 5: varve.v1.Key.grants:type_name -> varve.v1.Grant
 	13,  // 6: varve.v1.CreateKeyRequest.grants:type_name -> varve.v1.Grant
 	13,  // 7: varve.v1.UpdateKeyRequest.grants:type_name -> varve.v1.Grant
 	14,  // 8: varve.v1.ListKeysResponse.keys:type_name -> varve.v1.Key
-	31,  // 9: varve.v1.StatusResponse.problems:type_name -> varve.v1.Problem
-	32,  // 10: varve.v1.StatusResponse.nodes:type_name -> varve.v1.Node
-	30,  // 11: varve.v1.StatusResponse.homes:type_name -> varve.v1.Home
-	24,  // 12: varve.v1.StatusResponse.zones:type_name -> varve.v1.Zone
-	129, // 13: varve.v1.StatusResponse.builds:type_name -> varve.v1.StatusResponse.BuildsEntry
-	25,  // 14: varve.v1.StatusResponse.weakest_pack:type_name -> varve.v1.Margin
-	25,  // 15: varve.v1.StatusResponse.weakest_group:type_name -> varve.v1.Margin
-	26,  // 16: varve.v1.StatusResponse.repair:type_name -> varve.v1.RepairProgress
-	27,  // 17: varve.v1.StatusResponse.backlog:type_name -> varve.v1.Backlog
-	28,  // 18: varve.v1.StatusResponse.hot:type_name -> varve.v1.HotNamespace
-	130, // 19: varve.v1.StatusResponse.refusals_per_second:type_name -> varve.v1.StatusResponse.RefusalsPerSecondEntry
-	29,  // 20: varve.v1.StatusResponse.open_transactions:type_name -> varve.v1.OpenTransactions
-	32,  // 21: varve.v1.ListNodesResponse.nodes:type_name -> varve.v1.Node
-	39,  // 22: varve.v1.RemoveNodeRequest.nodes:type_name -> varve.v1.NodeToRemove
-	41,  // 23: varve.v1.RecoverNamespaceResponse.recovery:type_name -> varve.v1.Recovery
-	48,  // 24: varve.v1.Settings.copies:type_name -> varve.v1.Scheme
-	48,  // 25: varve.v1.Settings.stripe:type_name -> varve.v1.Scheme
-	49,  // 26: varve.v1.Namespace.settings:type_name -> varve.v1.Settings
-	41,  // 27: varve.v1.Namespace.recoveries:type_name -> varve.v1.Recovery
-	114, // 28: varve.v1.Namespace.mirror:type_name -> varve.v1.Mirror
-	49,  // 29: varve.v1.CreateNamespaceRequest.settings:type_name -> varve.v1.Settings
-	50,  // 30: varve.v1.ListNamespacesResponse.namespaces:type_name -> varve.v1.Namespace
-	49,  // 31: varve.v1.UpdateNamespaceRequest.settings:type_name -> varve.v1.Settings
-	6,   // 32: varve.v1.UpdateNamespaceRequest.request_id:type_name -> varve.v1.RequestId
-	49,  // 33: varve.v1.UpdateNamespaceRequest.if_retention:type_name -> varve.v1.Settings
-	60,  // 34: varve.v1.Change.put:type_name -> varve.v1.Put
-	61,  // 35: varve.v1.Change.delete:type_name -> varve.v1.Delete
-	62,  // 36: varve.v1.Change.copy:type_name -> varve.v1.Copy
-	63,  // 37: varve.v1.Change.restore:type_name -> varve.v1.Restore
-	59,  // 38: varve.v1.Change.if_seen:type_name -> varve.v1.Seen
-	131, // 39: varve.v1.Put.metadata:type_name -> varve.v1.Put.MetadataEntry
-	132, // 40: varve.v1.Put.s3_headers:type_name -> varve.v1.Put.S3HeadersEntry
-	6,   // 41: varve.v1.CommitOptions.request_id:type_name -> varve.v1.RequestId
-	58,  // 42: varve.v1.CommitRequest.changes:type_name -> varve.v1.Change
-	64,  // 43: varve.v1.CommitRequest.options:type_name -> varve.v1.CommitOptions
-	58,  // 44: varve.v1.PublishPart.change:type_name -> varve.v1.Change
-	64,  // 45: varve.v1.PublishPart.commit:type_name -> varve.v1.CommitOptions
-	71,  // 46: varve.v1.PublishPart.known:type_name -> varve.v1.Block
-	6,   // 47: varve.v1.SettleRequest.request_id:type_name -> varve.v1.RequestId
-	70,  // 48: varve.v1.StatResponse.file:type_name -> varve.v1.File
-	71,  // 49: varve.v1.StatResponse.blocks:type_name -> varve.v1.Block
-	133, // 50: varve.v1.File.metadata:type_name -> varve.v1.File.MetadataEntry
-	71,  // 51: varve.v1.File.blocks:type_name -> varve.v1.Block
-	134, // 52: varve.v1.File.s3_headers:type_name -> varve.v1.File.S3HeadersEntry
-	70,  // 53: varve.v1.ListResponse.files:type_name -> varve.v1.File
-	76,  // 54: varve.v1.ReadFilesResponse.contents:type_name -> varve.v1.Content
-	70,  // 55: varve.v1.Content.file:type_name -> varve.v1.File
-	4,   // 56: varve.v1.Content.error:type_name -> varve.v1.Error
-	6,   // 57: varve.v1.CreateSnapshotRequest.request_id:type_name -> varve.v1.RequestId
-	6,   // 58: varve.v1.DeleteSnapshotRequest.request_id:type_name -> varve.v1.RequestId
-	81,  // 59: varve.v1.ListSnapshotsResponse.snapshots:type_name -> varve.v1.Snapshot
-	84,  // 60: varve.v1.LogResponse.entries:type_name -> varve.v1.LogEntry
-	85,  // 61: varve.v1.LogEntry.kept:type_name -> varve.v1.Kept
-	89,  // 62: varve.v1.DiffResponse.differences:type_name -> varve.v1.Difference
-	88,  // 63: varve.v1.DiffResponse.contested:type_name -> varve.v1.Contested
-	71,  // 64: varve.v1.FindBlocksRequest.blocks:type_name -> varve.v1.Block
-	6,   // 65: varve.v1.BeginTransactionRequest.request_id:type_name -> varve.v1.RequestId
-	64,  // 66: varve.v1.CommitTransactionRequest.options:type_name -> varve.v1.CommitOptions
-	6,   // 67: varve.v1.TransactionRequest.request_id:type_name -> varve.v1.RequestId
-	98,  // 68: varve.v1.ListTransactionsResponse.transactions:type_name -> varve.v1.Transaction
-	107, // 69: varve.v1.ListTransactionsResponse.ended:type_name -> varve.v1.EndedBranches
-	111, // 70: varve.v1.FeedResponse.versions:type_name -> varve.v1.FeedVersion
-	109, // 71: varve.v1.FeedResponse.deletions:type_name -> varve.v1.Deletions
-	106, // 72: varve.v1.FeedKeysRequest.from:type_name -> varve.v1.KeysPlace
-	105, // 73: varve.v1.UsedKeys.listed:type_name -> varve.v1.UsedKey
-	106, // 74: varve.v1.UsedKeys.next:type_name -> varve.v1.KeysPlace
-	108, // 75: varve.v1.EndedBranches.listed:type_name -> varve.v1.EndedBranch
-	1,   // 76: varve.v1.EndedBranch.role:type_name -> varve.v1.EndedBranch.Role
-	110, // 77: varve.v1.Deletions.listed:type_name -> varve.v1.Deletion
-	2,   // 78: varve.v1.Deletion.scope:type_name -> varve.v1.Deletion.Scope
-	84,  // 79: varve.v1.FeedVersion.entry:type_name -> varve.v1.LogEntry
-	112, // 80: varve.v1.FeedVersion.changes:type_name -> varve.v1.FeedChange
-	41,  // 81: varve.v1.FeedVersion.gaps:type_name -> varve.v1.Recovery
-	70,  // 82: varve.v1.FeedChange.file:type_name -> varve.v1.File
-	113, // 83: varve.v1.FeedChange.merge:type_name -> varve.v1.MergeRules
-	115, // 84: varve.v1.Mirror.staged:type_name -> varve.v1.StagedVersion
-	84,  // 85: varve.v1.StagedVersion.entry:type_name -> varve.v1.LogEntry
-	41,  // 86: varve.v1.StagedVersion.gaps:type_name -> varve.v1.Recovery
-	6,   // 87: varve.v1.ImportRequest.request_id:type_name -> varve.v1.RequestId
-	117, // 88: varve.v1.ImportRequest.versions:type_name -> varve.v1.ImportVersions
-	118, // 89: varve.v1.ImportRequest.begin:type_name -> varve.v1.ImportBegin
-	119, // 90: varve.v1.ImportRequest.part:type_name -> varve.v1.ImportPart
-	121, // 91: varve.v1.ImportRequest.snapshots:type_name -> varve.v1.ImportSnapshots
-	123, // 92: varve.v1.ImportRequest.finish:type_name -> varve.v1.ImportFinish
-	109, // 93: varve.v1.ImportRequest.deletions:type_name -> varve.v1.Deletions
-	120, // 94: varve.v1.ImportRequest.lost:type_name -> varve.v1.ImportLost
-	107, // 95: varve.v1.ImportRequest.ended_branches:type_name -> varve.v1.EndedBranches
-	104, // 96: varve.v1.ImportRequest.used_keys:type_name -> varve.v1.UsedKeys
-	122, // 97: varve.v1.ImportRequest.kept:type_name -> varve.v1.ImportKept
-	111, // 98: varve.v1.ImportVersions.versions:type_name -> varve.v1.FeedVersion
-	98,  // 99: varve.v1.ImportBegin.branch:type_name -> varve.v1.Transaction
-	111, // 100: varve.v1.ImportPart.part:type_name -> varve.v1.FeedVersion
-	71,  // 101: varve.v1.ImportLost.blocks:type_name -> varve.v1.Block
-	81,  // 102: varve.v1.ImportSnapshots.snapshots:type_name -> varve.v1.Snapshot
-	85,  // 103: varve.v1.ImportKept.listed:type_name -> varve.v1.Kept
-	49,  // 104: varve.v1.ImportFinish.settings:type_name -> varve.v1.Settings
-	128, // 105: varve.v1.Upgrade.nodes:type_name -> varve.v1.NodeBuild
-	127, // 106: varve.v1.Upgrade.left:type_name -> varve.v1.LeftBehind
-	8,   // 107: varve.v1.Varve.Init:input_type -> varve.v1.InitRequest
-	22,  // 108: varve.v1.Varve.Status:input_type -> varve.v1.StatusRequest
-	33,  // 109: varve.v1.Varve.ListNodes:input_type -> varve.v1.ListNodesRequest
-	35,  // 110: varve.v1.Varve.DrainNode:input_type -> varve.v1.DrainNodeRequest
-	36,  // 111: varve.v1.Varve.GetDrain:input_type -> varve.v1.GetDrainRequest
-	38,  // 112: varve.v1.Varve.RemoveNode:input_type -> varve.v1.RemoveNodeRequest
-	46,  // 113: varve.v1.Varve.OkToStop:input_type -> varve.v1.OkToStopRequest
-	124, // 114: varve.v1.Varve.GetUpgrade:input_type -> varve.v1.GetUpgradeRequest
-	125, // 115: varve.v1.Varve.FinishUpgrade:input_type -> varve.v1.FinishUpgradeRequest
-	42,  // 116: varve.v1.Varve.RecoverNamespace:input_type -> varve.v1.RecoverNamespaceRequest
-	44,  // 117: varve.v1.Varve.RecoverRoot:input_type -> varve.v1.RecoverRootRequest
-	15,  // 118: varve.v1.Varve.CreateKey:input_type -> varve.v1.CreateKeyRequest
-	16,  // 119: varve.v1.Varve.UpdateKey:input_type -> varve.v1.UpdateKeyRequest
-	17,  // 120: varve.v1.Varve.RevokeKey:input_type -> varve.v1.RevokeKeyRequest
-	18,  // 121: varve.v1.Varve.ListKeys:input_type -> varve.v1.ListKeysRequest
-	20,  // 122: varve.v1.Varve.SetPublic:input_type -> varve.v1.SetPublicRequest
-	51,  // 123: varve.v1.Varve.CreateNamespace:input_type -> varve.v1.CreateNamespaceRequest
-	52,  // 124: varve.v1.Varve.GetNamespace:input_type -> varve.v1.GetNamespaceRequest
-	53,  // 125: varve.v1.Varve.ListNamespaces:input_type -> varve.v1.ListNamespacesRequest
-	55,  // 126: varve.v1.Varve.UpdateNamespace:input_type -> varve.v1.UpdateNamespaceRequest
-	56,  // 127: varve.v1.Varve.DeleteNamespace:input_type -> varve.v1.DeleteNamespaceRequest
-	65,  // 128: varve.v1.Varve.Commit:input_type -> varve.v1.CommitRequest
-	67,  // 129: varve.v1.Varve.Settle:input_type -> varve.v1.SettleRequest
-	68,  // 130: varve.v1.Varve.Stat:input_type -> varve.v1.StatRequest
-	72,  // 131: varve.v1.Varve.List:input_type -> varve.v1.ListRequest
-	74,  // 132: varve.v1.Varve.ReadFiles:input_type -> varve.v1.ReadFilesRequest
-	82,  // 133: varve.v1.Varve.Log:input_type -> varve.v1.LogRequest
-	86,  // 134: varve.v1.Varve.Diff:input_type -> varve.v1.DiffRequest
-	90,  // 135: varve.v1.Varve.FindBlocks:input_type -> varve.v1.FindBlocksRequest
-	99,  // 136: varve.v1.Varve.Audit:input_type -> varve.v1.AuditRequest
-	10,  // 137: varve.v1.Varve.ListLost:input_type -> varve.v1.ListLostRequest
-	92,  // 138: varve.v1.Varve.BeginTransaction:input_type -> varve.v1.BeginTransactionRequest
-	93,  // 139: varve.v1.Varve.CommitTransaction:input_type -> varve.v1.CommitTransactionRequest
-	94,  // 140: varve.v1.Varve.AbortTransaction:input_type -> varve.v1.TransactionRequest
-	94,  // 141: varve.v1.Varve.RenewTransaction:input_type -> varve.v1.TransactionRequest
-	96,  // 142: varve.v1.Varve.ListTransactions:input_type -> varve.v1.ListTransactionsRequest
-	77,  // 143: varve.v1.Varve.CreateSnapshot:input_type -> varve.v1.CreateSnapshotRequest
-	78,  // 144: varve.v1.Varve.DeleteSnapshot:input_type -> varve.v1.DeleteSnapshotRequest
-	79,  // 145: varve.v1.Varve.ListSnapshots:input_type -> varve.v1.ListSnapshotsRequest
-	101, // 146: varve.v1.Varve.Feed:input_type -> varve.v1.FeedRequest
-	103, // 147: varve.v1.Varve.FeedKeys:input_type -> varve.v1.FeedKeysRequest
-	116, // 148: varve.v1.Varve.Import:input_type -> varve.v1.ImportRequest
-	9,   // 149: varve.v1.Varve.Init:output_type -> varve.v1.InitResponse
-	23,  // 150: varve.v1.Varve.Status:output_type -> varve.v1.StatusResponse
-	34,  // 151: varve.v1.Varve.ListNodes:output_type -> varve.v1.ListNodesResponse
-	32,  // 152: varve.v1.Varve.DrainNode:output_type -> varve.v1.Node
-	37,  // 153: varve.v1.Varve.GetDrain:output_type -> varve.v1.Drain
-	40,  // 154: varve.v1.Varve.RemoveNode:output_type -> varve.v1.RemoveNodeResponse
-	47,  // 155: varve.v1.Varve.OkToStop:output_type -> varve.v1.OkToStopResponse
-	126, // 156: varve.v1.Varve.GetUpgrade:output_type -> varve.v1.Upgrade
-	126, // 157: varve.v1.Varve.FinishUpgrade:output_type -> varve.v1.Upgrade
-	43,  // 158: varve.v1.Varve.RecoverNamespace:output_type -> varve.v1.RecoverNamespaceResponse
-	45,  // 159: varve.v1.Varve.RecoverRoot:output_type -> varve.v1.RecoverRootResponse
-	14,  // 160: varve.v1.Varve.CreateKey:output_type -> varve.v1.Key
-	14,  // 161: varve.v1.Varve.UpdateKey:output_type -> varve.v1.Key
-	14,  // 162: varve.v1.Varve.RevokeKey:output_type -> varve.v1.Key
-	19,  // 163: varve.v1.Varve.ListKeys:output_type -> varve.v1.ListKeysResponse
-	21,  // 164: varve.v1.Varve.SetPublic:output_type -> varve.v1.SetPublicResponse
-	50,  // 165: varve.v1.Varve.CreateNamespace:output_type -> varve.v1.Namespace
-	50,  // 166: varve.v1.Varve.GetNamespace:output_type -> varve.v1.Namespace
-	54,  // 167: varve.v1.Varve.ListNamespaces:output_type -> varve.v1.ListNamespacesResponse
-	50,  // 168: varve.v1.Varve.UpdateNamespace:output_type -> varve.v1.Namespace
-	57,  // 169: varve.v1.Varve.DeleteNamespace:output_type -> varve.v1.DeleteNamespaceResponse
-	7,   // 170: varve.v1.Varve.Commit:output_type -> varve.v1.Outcome
-	7,   // 171: varve.v1.Varve.Settle:output_type -> varve.v1.Outcome
-	69,  // 172: varve.v1.Varve.Stat:output_type -> varve.v1.StatResponse
-	73,  // 173: varve.v1.Varve.List:output_type -> varve.v1.ListResponse
-	75,  // 174: varve.v1.Varve.ReadFiles:output_type -> varve.v1.ReadFilesResponse
-	83,  // 175: varve.v1.Varve.Log:output_type -> varve.v1.LogResponse
-	87,  // 176: varve.v1.Varve.Diff:output_type -> varve.v1.DiffResponse
-	91,  // 177: varve.v1.Varve.FindBlocks:output_type -> varve.v1.FindBlocksResponse
-	100, // 178: varve.v1.Varve.Audit:output_type -> varve.v1.AuditResponse
-	11,  // 179: varve.v1.Varve.ListLost:output_type -> varve.v1.ListLostResponse
-	7,   // 180: varve.v1.Varve.BeginTransaction:output_type -> varve.v1.Outcome
-	7,   // 181: varve.v1.Varve.CommitTransaction:output_type -> varve.v1.Outcome
-	95,  // 182: varve.v1.Varve.AbortTransaction:output_type -> varve.v1.AbortTransactionResponse
-	98,  // 183: varve.v1.Varve.RenewTransaction:output_type -> varve.v1.Transaction
-	97,  // 184: varve.v1.Varve.ListTransactions:output_type -> varve.v1.ListTransactionsResponse
-	7,   // 185: varve.v1.Varve.CreateSnapshot:output_type -> varve.v1.Outcome
-	7,   // 186: varve.v1.Varve.DeleteSnapshot:output_type -> varve.v1.Outcome
-	80,  // 187: varve.v1.Varve.ListSnapshots:output_type -> varve.v1.ListSnapshotsResponse
-	102, // 188: varve.v1.Varve.Feed:output_type -> varve.v1.FeedResponse
-	104, // 189: varve.v1.Varve.FeedKeys:output_type -> varve.v1.UsedKeys
-	7,   // 190: varve.v1.Varve.Import:output_type -> varve.v1.Outcome
-	149, // [149:191] is the sub-list for method output_type
-	107, // [107:149] is the sub-list for method input_type
-	107, // [107:107] is the sub-list for extension type_name
-	107, // [107:107] is the sub-list for extension extendee
-	0,   // [0:107] is the sub-list for field type_name
+	32,  // 9: varve.v1.StatusResponse.problems:type_name -> varve.v1.Problem
+	33,  // 10: varve.v1.StatusResponse.nodes:type_name -> varve.v1.Node
+	31,  // 11: varve.v1.StatusResponse.homes:type_name -> varve.v1.Home
+	25,  // 12: varve.v1.StatusResponse.zones:type_name -> varve.v1.Zone
+	132, // 13: varve.v1.StatusResponse.builds:type_name -> varve.v1.StatusResponse.BuildsEntry
+	26,  // 14: varve.v1.StatusResponse.weakest_pack:type_name -> varve.v1.Margin
+	26,  // 15: varve.v1.StatusResponse.weakest_group:type_name -> varve.v1.Margin
+	27,  // 16: varve.v1.StatusResponse.repair:type_name -> varve.v1.RepairProgress
+	28,  // 17: varve.v1.StatusResponse.backlog:type_name -> varve.v1.Backlog
+	29,  // 18: varve.v1.StatusResponse.hot:type_name -> varve.v1.HotNamespace
+	133, // 19: varve.v1.StatusResponse.refusals_per_second:type_name -> varve.v1.StatusResponse.RefusalsPerSecondEntry
+	30,  // 20: varve.v1.StatusResponse.open_transactions:type_name -> varve.v1.OpenTransactions
+	24,  // 21: varve.v1.StatusResponse.balance:type_name -> varve.v1.Balance
+	33,  // 22: varve.v1.ListNodesResponse.nodes:type_name -> varve.v1.Node
+	40,  // 23: varve.v1.RemoveNodeRequest.nodes:type_name -> varve.v1.NodeToRemove
+	42,  // 24: varve.v1.RecoverNamespaceResponse.recovery:type_name -> varve.v1.Recovery
+	51,  // 25: varve.v1.Settings.copies:type_name -> varve.v1.Scheme
+	51,  // 26: varve.v1.Settings.stripe:type_name -> varve.v1.Scheme
+	52,  // 27: varve.v1.Namespace.settings:type_name -> varve.v1.Settings
+	42,  // 28: varve.v1.Namespace.recoveries:type_name -> varve.v1.Recovery
+	117, // 29: varve.v1.Namespace.mirror:type_name -> varve.v1.Mirror
+	52,  // 30: varve.v1.CreateNamespaceRequest.settings:type_name -> varve.v1.Settings
+	53,  // 31: varve.v1.ListNamespacesResponse.namespaces:type_name -> varve.v1.Namespace
+	52,  // 32: varve.v1.UpdateNamespaceRequest.settings:type_name -> varve.v1.Settings
+	6,   // 33: varve.v1.UpdateNamespaceRequest.request_id:type_name -> varve.v1.RequestId
+	52,  // 34: varve.v1.UpdateNamespaceRequest.if_retention:type_name -> varve.v1.Settings
+	63,  // 35: varve.v1.Change.put:type_name -> varve.v1.Put
+	64,  // 36: varve.v1.Change.delete:type_name -> varve.v1.Delete
+	65,  // 37: varve.v1.Change.copy:type_name -> varve.v1.Copy
+	66,  // 38: varve.v1.Change.restore:type_name -> varve.v1.Restore
+	62,  // 39: varve.v1.Change.if_seen:type_name -> varve.v1.Seen
+	134, // 40: varve.v1.Put.metadata:type_name -> varve.v1.Put.MetadataEntry
+	135, // 41: varve.v1.Put.s3_headers:type_name -> varve.v1.Put.S3HeadersEntry
+	6,   // 42: varve.v1.CommitOptions.request_id:type_name -> varve.v1.RequestId
+	61,  // 43: varve.v1.CommitRequest.changes:type_name -> varve.v1.Change
+	67,  // 44: varve.v1.CommitRequest.options:type_name -> varve.v1.CommitOptions
+	61,  // 45: varve.v1.PublishPart.change:type_name -> varve.v1.Change
+	67,  // 46: varve.v1.PublishPart.commit:type_name -> varve.v1.CommitOptions
+	74,  // 47: varve.v1.PublishPart.known:type_name -> varve.v1.Block
+	6,   // 48: varve.v1.SettleRequest.request_id:type_name -> varve.v1.RequestId
+	73,  // 49: varve.v1.StatResponse.file:type_name -> varve.v1.File
+	74,  // 50: varve.v1.StatResponse.blocks:type_name -> varve.v1.Block
+	136, // 51: varve.v1.File.metadata:type_name -> varve.v1.File.MetadataEntry
+	74,  // 52: varve.v1.File.blocks:type_name -> varve.v1.Block
+	137, // 53: varve.v1.File.s3_headers:type_name -> varve.v1.File.S3HeadersEntry
+	73,  // 54: varve.v1.ListResponse.files:type_name -> varve.v1.File
+	79,  // 55: varve.v1.ReadFilesResponse.contents:type_name -> varve.v1.Content
+	73,  // 56: varve.v1.Content.file:type_name -> varve.v1.File
+	4,   // 57: varve.v1.Content.error:type_name -> varve.v1.Error
+	6,   // 58: varve.v1.CreateSnapshotRequest.request_id:type_name -> varve.v1.RequestId
+	6,   // 59: varve.v1.DeleteSnapshotRequest.request_id:type_name -> varve.v1.RequestId
+	84,  // 60: varve.v1.ListSnapshotsResponse.snapshots:type_name -> varve.v1.Snapshot
+	87,  // 61: varve.v1.LogResponse.entries:type_name -> varve.v1.LogEntry
+	88,  // 62: varve.v1.LogEntry.kept:type_name -> varve.v1.Kept
+	92,  // 63: varve.v1.DiffResponse.differences:type_name -> varve.v1.Difference
+	91,  // 64: varve.v1.DiffResponse.contested:type_name -> varve.v1.Contested
+	74,  // 65: varve.v1.FindBlocksRequest.blocks:type_name -> varve.v1.Block
+	6,   // 66: varve.v1.BeginTransactionRequest.request_id:type_name -> varve.v1.RequestId
+	67,  // 67: varve.v1.CommitTransactionRequest.options:type_name -> varve.v1.CommitOptions
+	6,   // 68: varve.v1.TransactionRequest.request_id:type_name -> varve.v1.RequestId
+	101, // 69: varve.v1.ListTransactionsResponse.transactions:type_name -> varve.v1.Transaction
+	110, // 70: varve.v1.ListTransactionsResponse.ended:type_name -> varve.v1.EndedBranches
+	114, // 71: varve.v1.FeedResponse.versions:type_name -> varve.v1.FeedVersion
+	112, // 72: varve.v1.FeedResponse.deletions:type_name -> varve.v1.Deletions
+	109, // 73: varve.v1.FeedKeysRequest.from:type_name -> varve.v1.KeysPlace
+	108, // 74: varve.v1.UsedKeys.listed:type_name -> varve.v1.UsedKey
+	109, // 75: varve.v1.UsedKeys.next:type_name -> varve.v1.KeysPlace
+	111, // 76: varve.v1.EndedBranches.listed:type_name -> varve.v1.EndedBranch
+	1,   // 77: varve.v1.EndedBranch.role:type_name -> varve.v1.EndedBranch.Role
+	113, // 78: varve.v1.Deletions.listed:type_name -> varve.v1.Deletion
+	2,   // 79: varve.v1.Deletion.scope:type_name -> varve.v1.Deletion.Scope
+	87,  // 80: varve.v1.FeedVersion.entry:type_name -> varve.v1.LogEntry
+	115, // 81: varve.v1.FeedVersion.changes:type_name -> varve.v1.FeedChange
+	42,  // 82: varve.v1.FeedVersion.gaps:type_name -> varve.v1.Recovery
+	73,  // 83: varve.v1.FeedChange.file:type_name -> varve.v1.File
+	116, // 84: varve.v1.FeedChange.merge:type_name -> varve.v1.MergeRules
+	118, // 85: varve.v1.Mirror.staged:type_name -> varve.v1.StagedVersion
+	87,  // 86: varve.v1.StagedVersion.entry:type_name -> varve.v1.LogEntry
+	42,  // 87: varve.v1.StagedVersion.gaps:type_name -> varve.v1.Recovery
+	6,   // 88: varve.v1.ImportRequest.request_id:type_name -> varve.v1.RequestId
+	120, // 89: varve.v1.ImportRequest.versions:type_name -> varve.v1.ImportVersions
+	121, // 90: varve.v1.ImportRequest.begin:type_name -> varve.v1.ImportBegin
+	122, // 91: varve.v1.ImportRequest.part:type_name -> varve.v1.ImportPart
+	124, // 92: varve.v1.ImportRequest.snapshots:type_name -> varve.v1.ImportSnapshots
+	126, // 93: varve.v1.ImportRequest.finish:type_name -> varve.v1.ImportFinish
+	112, // 94: varve.v1.ImportRequest.deletions:type_name -> varve.v1.Deletions
+	123, // 95: varve.v1.ImportRequest.lost:type_name -> varve.v1.ImportLost
+	110, // 96: varve.v1.ImportRequest.ended_branches:type_name -> varve.v1.EndedBranches
+	107, // 97: varve.v1.ImportRequest.used_keys:type_name -> varve.v1.UsedKeys
+	125, // 98: varve.v1.ImportRequest.kept:type_name -> varve.v1.ImportKept
+	114, // 99: varve.v1.ImportVersions.versions:type_name -> varve.v1.FeedVersion
+	101, // 100: varve.v1.ImportBegin.branch:type_name -> varve.v1.Transaction
+	114, // 101: varve.v1.ImportPart.part:type_name -> varve.v1.FeedVersion
+	74,  // 102: varve.v1.ImportLost.blocks:type_name -> varve.v1.Block
+	84,  // 103: varve.v1.ImportSnapshots.snapshots:type_name -> varve.v1.Snapshot
+	88,  // 104: varve.v1.ImportKept.listed:type_name -> varve.v1.Kept
+	52,  // 105: varve.v1.ImportFinish.settings:type_name -> varve.v1.Settings
+	131, // 106: varve.v1.Upgrade.nodes:type_name -> varve.v1.NodeBuild
+	130, // 107: varve.v1.Upgrade.left:type_name -> varve.v1.LeftBehind
+	8,   // 108: varve.v1.Varve.Init:input_type -> varve.v1.InitRequest
+	22,  // 109: varve.v1.Varve.Status:input_type -> varve.v1.StatusRequest
+	34,  // 110: varve.v1.Varve.ListNodes:input_type -> varve.v1.ListNodesRequest
+	36,  // 111: varve.v1.Varve.DrainNode:input_type -> varve.v1.DrainNodeRequest
+	37,  // 112: varve.v1.Varve.GetDrain:input_type -> varve.v1.GetDrainRequest
+	39,  // 113: varve.v1.Varve.RemoveNode:input_type -> varve.v1.RemoveNodeRequest
+	47,  // 114: varve.v1.Varve.OkToStop:input_type -> varve.v1.OkToStopRequest
+	127, // 115: varve.v1.Varve.GetUpgrade:input_type -> varve.v1.GetUpgradeRequest
+	128, // 116: varve.v1.Varve.FinishUpgrade:input_type -> varve.v1.FinishUpgradeRequest
+	43,  // 117: varve.v1.Varve.RecoverNamespace:input_type -> varve.v1.RecoverNamespaceRequest
+	45,  // 118: varve.v1.Varve.RecoverRoot:input_type -> varve.v1.RecoverRootRequest
+	15,  // 119: varve.v1.Varve.CreateKey:input_type -> varve.v1.CreateKeyRequest
+	16,  // 120: varve.v1.Varve.UpdateKey:input_type -> varve.v1.UpdateKeyRequest
+	17,  // 121: varve.v1.Varve.RevokeKey:input_type -> varve.v1.RevokeKeyRequest
+	18,  // 122: varve.v1.Varve.ListKeys:input_type -> varve.v1.ListKeysRequest
+	20,  // 123: varve.v1.Varve.SetPublic:input_type -> varve.v1.SetPublicRequest
+	54,  // 124: varve.v1.Varve.CreateNamespace:input_type -> varve.v1.CreateNamespaceRequest
+	55,  // 125: varve.v1.Varve.GetNamespace:input_type -> varve.v1.GetNamespaceRequest
+	56,  // 126: varve.v1.Varve.ListNamespaces:input_type -> varve.v1.ListNamespacesRequest
+	58,  // 127: varve.v1.Varve.UpdateNamespace:input_type -> varve.v1.UpdateNamespaceRequest
+	59,  // 128: varve.v1.Varve.DeleteNamespace:input_type -> varve.v1.DeleteNamespaceRequest
+	68,  // 129: varve.v1.Varve.Commit:input_type -> varve.v1.CommitRequest
+	70,  // 130: varve.v1.Varve.Settle:input_type -> varve.v1.SettleRequest
+	71,  // 131: varve.v1.Varve.Stat:input_type -> varve.v1.StatRequest
+	75,  // 132: varve.v1.Varve.List:input_type -> varve.v1.ListRequest
+	77,  // 133: varve.v1.Varve.ReadFiles:input_type -> varve.v1.ReadFilesRequest
+	85,  // 134: varve.v1.Varve.Log:input_type -> varve.v1.LogRequest
+	89,  // 135: varve.v1.Varve.Diff:input_type -> varve.v1.DiffRequest
+	93,  // 136: varve.v1.Varve.FindBlocks:input_type -> varve.v1.FindBlocksRequest
+	102, // 137: varve.v1.Varve.Audit:input_type -> varve.v1.AuditRequest
+	10,  // 138: varve.v1.Varve.ListLost:input_type -> varve.v1.ListLostRequest
+	95,  // 139: varve.v1.Varve.BeginTransaction:input_type -> varve.v1.BeginTransactionRequest
+	96,  // 140: varve.v1.Varve.CommitTransaction:input_type -> varve.v1.CommitTransactionRequest
+	97,  // 141: varve.v1.Varve.AbortTransaction:input_type -> varve.v1.TransactionRequest
+	97,  // 142: varve.v1.Varve.RenewTransaction:input_type -> varve.v1.TransactionRequest
+	99,  // 143: varve.v1.Varve.ListTransactions:input_type -> varve.v1.ListTransactionsRequest
+	80,  // 144: varve.v1.Varve.CreateSnapshot:input_type -> varve.v1.CreateSnapshotRequest
+	81,  // 145: varve.v1.Varve.DeleteSnapshot:input_type -> varve.v1.DeleteSnapshotRequest
+	82,  // 146: varve.v1.Varve.ListSnapshots:input_type -> varve.v1.ListSnapshotsRequest
+	104, // 147: varve.v1.Varve.Feed:input_type -> varve.v1.FeedRequest
+	106, // 148: varve.v1.Varve.FeedKeys:input_type -> varve.v1.FeedKeysRequest
+	119, // 149: varve.v1.Varve.Import:input_type -> varve.v1.ImportRequest
+	9,   // 150: varve.v1.Varve.Init:output_type -> varve.v1.InitResponse
+	23,  // 151: varve.v1.Varve.Status:output_type -> varve.v1.StatusResponse
+	35,  // 152: varve.v1.Varve.ListNodes:output_type -> varve.v1.ListNodesResponse
+	33,  // 153: varve.v1.Varve.DrainNode:output_type -> varve.v1.Node
+	38,  // 154: varve.v1.Varve.GetDrain:output_type -> varve.v1.Drain
+	41,  // 155: varve.v1.Varve.RemoveNode:output_type -> varve.v1.RemoveNodeResponse
+	48,  // 156: varve.v1.Varve.OkToStop:output_type -> varve.v1.OkToStopResponse
+	129, // 157: varve.v1.Varve.GetUpgrade:output_type -> varve.v1.Upgrade
+	129, // 158: varve.v1.Varve.FinishUpgrade:output_type -> varve.v1.Upgrade
+	44,  // 159: varve.v1.Varve.RecoverNamespace:output_type -> varve.v1.RecoverNamespaceResponse
+	46,  // 160: varve.v1.Varve.RecoverRoot:output_type -> varve.v1.RecoverRootResponse
+	14,  // 161: varve.v1.Varve.CreateKey:output_type -> varve.v1.Key
+	14,  // 162: varve.v1.Varve.UpdateKey:output_type -> varve.v1.Key
+	14,  // 163: varve.v1.Varve.RevokeKey:output_type -> varve.v1.Key
+	19,  // 164: varve.v1.Varve.ListKeys:output_type -> varve.v1.ListKeysResponse
+	21,  // 165: varve.v1.Varve.SetPublic:output_type -> varve.v1.SetPublicResponse
+	53,  // 166: varve.v1.Varve.CreateNamespace:output_type -> varve.v1.Namespace
+	53,  // 167: varve.v1.Varve.GetNamespace:output_type -> varve.v1.Namespace
+	57,  // 168: varve.v1.Varve.ListNamespaces:output_type -> varve.v1.ListNamespacesResponse
+	53,  // 169: varve.v1.Varve.UpdateNamespace:output_type -> varve.v1.Namespace
+	60,  // 170: varve.v1.Varve.DeleteNamespace:output_type -> varve.v1.DeleteNamespaceResponse
+	7,   // 171: varve.v1.Varve.Commit:output_type -> varve.v1.Outcome
+	7,   // 172: varve.v1.Varve.Settle:output_type -> varve.v1.Outcome
+	72,  // 173: varve.v1.Varve.Stat:output_type -> varve.v1.StatResponse
+	76,  // 174: varve.v1.Varve.List:output_type -> varve.v1.ListResponse
+	78,  // 175: varve.v1.Varve.ReadFiles:output_type -> varve.v1.ReadFilesResponse
+	86,  // 176: varve.v1.Varve.Log:output_type -> varve.v1.LogResponse
+	90,  // 177: varve.v1.Varve.Diff:output_type -> varve.v1.DiffResponse
+	94,  // 178: varve.v1.Varve.FindBlocks:output_type -> varve.v1.FindBlocksResponse
+	103, // 179: varve.v1.Varve.Audit:output_type -> varve.v1.AuditResponse
+	11,  // 180: varve.v1.Varve.ListLost:output_type -> varve.v1.ListLostResponse
+	7,   // 181: varve.v1.Varve.BeginTransaction:output_type -> varve.v1.Outcome
+	7,   // 182: varve.v1.Varve.CommitTransaction:output_type -> varve.v1.Outcome
+	98,  // 183: varve.v1.Varve.AbortTransaction:output_type -> varve.v1.AbortTransactionResponse
+	101, // 184: varve.v1.Varve.RenewTransaction:output_type -> varve.v1.Transaction
+	100, // 185: varve.v1.Varve.ListTransactions:output_type -> varve.v1.ListTransactionsResponse
+	7,   // 186: varve.v1.Varve.CreateSnapshot:output_type -> varve.v1.Outcome
+	7,   // 187: varve.v1.Varve.DeleteSnapshot:output_type -> varve.v1.Outcome
+	83,  // 188: varve.v1.Varve.ListSnapshots:output_type -> varve.v1.ListSnapshotsResponse
+	105, // 189: varve.v1.Varve.Feed:output_type -> varve.v1.FeedResponse
+	107, // 190: varve.v1.Varve.FeedKeys:output_type -> varve.v1.UsedKeys
+	7,   // 191: varve.v1.Varve.Import:output_type -> varve.v1.Outcome
+	150, // [150:192] is the sub-list for method output_type
+	108, // [108:150] is the sub-list for method input_type
+	108, // [108:108] is the sub-list for extension type_name
+	108, // [108:108] is the sub-list for extension extendee
+	0,   // [0:108] is the sub-list for field type_name
 }
 
 func init() { file_varvepb_varve_proto_init() }
@@ -10913,29 +11169,30 @@ func file_varvepb_varve_proto_init() {
 	file_varvepb_varve_proto_msgTypes[4].OneofWrappers = []any{}
 	file_varvepb_varve_proto_msgTypes[13].OneofWrappers = []any{}
 	file_varvepb_varve_proto_msgTypes[17].OneofWrappers = []any{}
-	file_varvepb_varve_proto_msgTypes[32].OneofWrappers = []any{}
+	file_varvepb_varve_proto_msgTypes[33].OneofWrappers = []any{}
 	file_varvepb_varve_proto_msgTypes[46].OneofWrappers = []any{}
-	file_varvepb_varve_proto_msgTypes[47].OneofWrappers = []any{}
-	file_varvepb_varve_proto_msgTypes[55].OneofWrappers = []any{
+	file_varvepb_varve_proto_msgTypes[49].OneofWrappers = []any{}
+	file_varvepb_varve_proto_msgTypes[50].OneofWrappers = []any{}
+	file_varvepb_varve_proto_msgTypes[58].OneofWrappers = []any{
 		(*Change_Put)(nil),
 		(*Change_Delete)(nil),
 		(*Change_Copy)(nil),
 		(*Change_Restore)(nil),
 	}
-	file_varvepb_varve_proto_msgTypes[57].OneofWrappers = []any{}
-	file_varvepb_varve_proto_msgTypes[61].OneofWrappers = []any{}
-	file_varvepb_varve_proto_msgTypes[63].OneofWrappers = []any{
+	file_varvepb_varve_proto_msgTypes[60].OneofWrappers = []any{}
+	file_varvepb_varve_proto_msgTypes[64].OneofWrappers = []any{}
+	file_varvepb_varve_proto_msgTypes[66].OneofWrappers = []any{
 		(*PublishPart_Change)(nil),
 		(*PublishPart_DataBytes)(nil),
 		(*PublishPart_EndCrc32C)(nil),
 		(*PublishPart_Commit)(nil),
 		(*PublishPart_Known)(nil),
 	}
-	file_varvepb_varve_proto_msgTypes[89].OneofWrappers = []any{}
-	file_varvepb_varve_proto_msgTypes[93].OneofWrappers = []any{}
-	file_varvepb_varve_proto_msgTypes[95].OneofWrappers = []any{}
+	file_varvepb_varve_proto_msgTypes[92].OneofWrappers = []any{}
+	file_varvepb_varve_proto_msgTypes[96].OneofWrappers = []any{}
 	file_varvepb_varve_proto_msgTypes[98].OneofWrappers = []any{}
-	file_varvepb_varve_proto_msgTypes[113].OneofWrappers = []any{
+	file_varvepb_varve_proto_msgTypes[101].OneofWrappers = []any{}
+	file_varvepb_varve_proto_msgTypes[116].OneofWrappers = []any{
 		(*ImportRequest_Source)(nil),
 		(*ImportRequest_Versions)(nil),
 		(*ImportRequest_Begin)(nil),
@@ -10954,7 +11211,7 @@ func file_varvepb_varve_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_varvepb_varve_proto_rawDesc), len(file_varvepb_varve_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   132,
+			NumMessages:   135,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
