@@ -4,8 +4,10 @@ import (
 	"context"
 	"crypto/rand"
 	"maps"
+	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
@@ -32,6 +34,8 @@ type Key struct {
 	// SecretKey is told only by CreateKey.
 	SecretKey string `json:"secret_key,omitempty"`
 	KeyOptions
+	// Expires is zero for a key that works until it is revoked.
+	Expires time.Time `json:"expires,omitzero"`
 }
 
 // KeyOptions say what a key may do.
@@ -40,8 +44,11 @@ type KeyOptions struct {
 	// It is off so that one lab cannot harm another's data (journal 49); nothing was measured. Turn it on for operators'
 	// keys alone.
 	Admin bool `json:"admin"`
-	// Rights are by namespace. One may be given before its namespace exists, and ends when that is deleted.
+	// Rights are by scope: "tiles", "lab7-*", "tiles/raw/", "tiles@paper" or "tiles@paper/raw/". One may be given before its
+	// namespace exists, and ends when that is deleted, unless it is for a pattern.
 	Rights map[string]Right `json:"rights"`
+	// Life is for how long a new key works. 0 means until it is revoked.
+	Life time.Duration `json:"-"`
 }
 
 // CreateKey makes a key, which works on every gateway from then on. Like all that follow, it needs an admin's.
@@ -53,12 +60,29 @@ func (c *Client) CreateKey(ctx context.Context, name string, options KeyOptions)
 	if err := names.CheckKey(name); err != nil {
 		return Key{}, err
 	}
-	in := &varvepb.CreateKeyRequest{Name: name, Admin: options.Admin, Grants: grants, Nonce: make([]byte, 16)}
-	_, _ = rand.Read(in.Nonce) // It never fails.
+	in := &varvepb.CreateKeyRequest{Name: name, Admin: options.Admin, Grants: grants, Nonce: newKeyNonce()}
+	in.LifeSeconds, err = encodeLife(options.Life)
+	if err != nil {
+		return Key{}, err
+	}
 	return c.changeKey(ctx, "CreateKey", in, "if the key is listed, revoke it; then create it again")
 }
 
-// UpdateKey changes a key's rights in the namespaces that are given, and leaves the others.
+func newKeyNonce() []byte {
+	nonce := make([]byte, 16)
+	_, _ = rand.Read(nonce) // It never fails.
+	return nonce
+}
+
+// encodeLife rounds up, since 0 would mean for ever.
+func encodeLife(life time.Duration) (seconds uint64, _ error) {
+	if life < 0 {
+		return 0, invalid("%v is not a time to come", life)
+	}
+	return uint64(math.Ceil(life.Seconds())), nil
+}
+
+// UpdateKey changes a key's rights in the scopes that are given, and leaves the others.
 // Unless it only adds to them, it is pending until every gateway has heard: see UnheardBy.
 func (c *Client) UpdateKey(ctx context.Context, name string, rights map[string]Right) (Key, error) {
 	grants, err := encodeRights(rights)
@@ -122,15 +146,16 @@ func (c *Client) SetPublic(ctx context.Context, namespace string, public bool) e
 }
 
 func encodeRights(rights map[string]Right) (grants []*varvepb.Grant, err error) {
-	for _, namespace := range slices.Sorted(maps.Keys(rights)) {
-		if err := names.CheckNamespace(namespace); err != nil {
+	for _, text := range slices.Sorted(maps.Keys(rights)) {
+		scope, err := names.ParseScope(text)
+		if err != nil {
 			return nil, err
 		}
-		right, known := varvepb.Right_value[strings.ToUpper(string(rights[namespace]))]
+		right, known := varvepb.Right_value[strings.ToUpper(string(rights[text]))]
 		if !known {
-			return nil, invalid("%.20q is none of the rights read, write, admin and none", rights[namespace])
+			return nil, invalid("%.20q is none of the rights read, write, admin and none", rights[text])
 		}
-		grants = append(grants, &varvepb.Grant{Namespace: namespace, Right: varvepb.Right(right)})
+		grants = append(grants, &varvepb.Grant{Namespace: scope.Namespace, Snapshot: scope.Snapshot, Folder: scope.Folder, Right: varvepb.Right(right)})
 	}
 	return grants, nil
 }
@@ -138,7 +163,9 @@ func encodeRights(rights map[string]Right) (grants []*varvepb.Grant, err error) 
 func decodeKey(in *varvepb.Key) Key {
 	key := Key{Name: in.Name, AccessKey: in.AccessKey, SecretKey: in.SecretKey, KeyOptions: KeyOptions{Admin: in.Admin, Rights: map[string]Right{}}}
 	for _, grant := range in.Grants {
-		key.Rights[grant.Namespace] = Right(strings.ToLower(grant.Right.String()))
+		scope := names.Scope{Namespace: grant.Namespace, Snapshot: grant.Snapshot, Folder: grant.Folder}
+		key.Rights[scope.String()] = Right(strings.ToLower(grant.Right.String()))
 	}
+	key.Expires = decodeTime(in.ExpiresUnix * 1000)
 	return key
 }

@@ -50,6 +50,8 @@ type Namespace struct {
 	Recoveries []Recovery `json:"recoveries,omitempty"`
 	// Mirror is set while it is being filled from another cluster, and takes no writes.
 	Mirror *Mirror `json:"mirror,omitempty"`
+	// Limited is set if the access key reads or writes only a part of it. What counts the rest may then be left out.
+	Limited bool `json:"limited,omitempty"`
 	// Leader and Replicas are node names.
 	Leader      string   `json:"leader"`
 	Replicas    []string `json:"replicas"`
@@ -302,7 +304,7 @@ func decodeMs(ms uint64) time.Duration {
 func decodeNamespace(ns *varvepb.Namespace) Namespace {
 	s := cmp.Or(ns.GetSettings(), &varvepb.Settings{})
 	return Namespace{
-		Name: ns.Name, ID: ns.Id, Head: ns.Head, Leader: ns.Leader, Replicas: orEmpty(ns.Replicas), Recoveries: recoveriesOf(ns.Recoveries...),
+		Limited: ns.Limited, Name: ns.Name, ID: ns.Id, Head: ns.Head, Leader: ns.Leader, Replicas: orEmpty(ns.Replicas), Recoveries: recoveriesOf(ns.Recoveries...),
 		StagedBytes: ns.StagedBytes, UncappedBytes: ns.UncappedBytes, Files: ns.Files, Bytes: ns.Bytes, Notes: orEmpty(ns.Notes),
 		Oldest: ns.Oldest, HistoricalBytes: ns.HistoricalBytes, StoredBytes: ns.StoredBytes, ReclaimableBytes: ns.ReclaimableBytes,
 		RawBytes: ns.RawBytes, Snapshots: ns.Snapshots, Transactions: ns.Transactions, Branches: ns.Branches, Public: ns.Public, Mirror: decodeMirror(ns.Mirror),

@@ -113,7 +113,7 @@ func (r *resumption) findHolder(ctx context.Context, to Address) error {
 // findMissing returns a put for each distinct block that the namespace lacks.
 func (r *resumption) findMissing(ctx context.Context, namespace string, changes []Change) (missing []Change, err error) {
 	ns, err := r.client.GetNamespace(ctx, namespace)
-	if err != nil {
+	if err != nil || ns.Limited { // A folder's key may name no block, so the publish would send them all again.
 		return nil, err
 	}
 	hashed, err := hashSources(ctx, changes, int64(ns.Settings.BlockSize), func(s *Source) bool { return s.size > 0 })

@@ -52,7 +52,7 @@ func (c *Client) findKnown(ctx context.Context, to Address, changes []Change, pr
 		return nil, nil
 	}
 	ns, err := c.GetNamespace(ctx, to.Namespace)
-	if err != nil {
+	if err != nil || ns.Limited {
 		return nil, err
 	}
 	if to.InTransaction() {

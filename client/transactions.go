@@ -249,7 +249,8 @@ func (t *Transaction) KeepAlive(ctx context.Context) (stop func()) {
 // awaitIdle waits while a transaction is at work on a large change, so that no upload is sent just to be
 // refused. If it fails, the write that follows finds out why.
 func (c *Client) awaitIdle(ctx context.Context, transaction Address) {
-	_, _ = c.List(ctx, transaction, ListOptions{Limit: 1})
+	in := &varvepb.ListRequest{Namespace: transaction.Namespace, Ref: transaction.Ref, Prefix: "/"} // A folder's key may ask that too.
+	_ = c.query(ctx, c.near(in.Namespace), "List", in, &varvepb.ListResponse{})
 }
 
 func decodeTransaction(t *varvepb.Transaction) TransactionInfo {

@@ -164,7 +164,12 @@ func (f *commitFlags) askKey(ctx context.Context, c *client.Client, to client.Ad
 		return client.Outcome{}, nil
 	}
 	if len(changes) == 0 {
-		changes = append(changes, client.Delete("nothing").IfVersion(math.MaxUint64))
+		// It lies where the command writes, since the access key may be limited to that folder.
+		path := to.Path
+		if isFolder(path) {
+			path += "0"
+		}
+		changes = append(changes, client.Delete(path).IfVersion(math.MaxUint64))
 	}
 	never := client.PublishOptions{Key: f.options.Key, KeyDigest: f.options.KeyDigest, IfHead: new(uint64(math.MaxUint64))}
 	outcome, err := c.Commit(ctx, to.Namespace, changes, never)

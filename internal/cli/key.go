@@ -3,15 +3,18 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"os"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/tidewater-imaging/varve/client"
+	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/internal/base/textfile"
 )
 
@@ -21,31 +24,56 @@ func (a *app) keyCommand() *cobra.Command {
 		a.writing("rm NAME", "Revoke a key for good; it is pending until every gateway refuses it", 1, a.revokeKey))
 }
 
-// addRightsFlags returns what reads them. Of two rights in one namespace, the greater counts.
+// addRightsFlags returns what reads them. Of two rights in one scope, the greater counts.
 func addRightsFlags(command *cobra.Command, removable bool) func() (map[string]client.Right, error) {
 	flags, order := command.Flags(), []client.Right{client.NoRight, client.ReadRight, client.WriteRight, client.AdminRight}
 	given := map[client.Right]*[]string{
 		client.NoRight:    {},
-		client.ReadRight:  flags.StringSlice("read", nil, "a `NAMESPACE` that it may read; a list with commas, or repeated"),
-		client.WriteRight: flags.StringSlice("write", nil, "a `NAMESPACE` that it may read and write"),
-		client.AdminRight: flags.StringSlice("admin-of", nil, "a `NAMESPACE` that it may also create, configure and delete, and whose snapshots it may delete"),
+		client.ReadRight:  flags.StringArray("read", nil, "what it may read, as `NS[@SNAPSHOT][/FOLDER/]`; NS may end in *; a list with commas, or repeated"),
+		client.WriteRight: flags.StringArray("write", nil, "what it may read and write, as `NS[/FOLDER/]`"),
+		client.AdminRight: flags.StringArray("admin-of", nil, "a `NAMESPACE` that it may also create, configure, share and delete, and whose snapshots it may delete"),
 	}
 	if removable {
-		given[client.NoRight] = flags.StringSlice("none", nil, "a `NAMESPACE` in which it is to have no right")
+		given[client.NoRight] = flags.StringArray("none", nil, "where it is to have no right, as `NS[@SNAPSHOT][/FOLDER/]`")
 	}
 	return func() (map[string]client.Right, error) {
 		rights := map[string]client.Right{}
 		for _, right := range order {
-			for _, name := range *given[right] {
-				namespace, err := parseNamespace(name)
+			for _, text := range splitScopes(*given[right]) {
+				scope, err := names.ParseScope(text)
 				if err != nil {
 					return nil, err
 				}
-				rights[namespace] = right
+				rights[scope.String()] = right
 			}
 		}
 		return rights, nil
 	}
+}
+
+// splitScopes leaves a comma inside a folder's name alone, or "tiles/a,models/" would give all of another namespace away.
+func splitScopes(lists []string) (scopes []string) {
+	for _, list := range lists {
+		inFolder := false
+		for part := range strings.SplitSeq(list, ",") {
+			if inFolder {
+				scopes[len(scopes)-1] += "," + part
+			} else if list != "" {
+				scopes = append(scopes, part)
+			}
+			inFolder = (inFolder || strings.Contains(strings.TrimPrefix(part, client.Scheme), "/")) && !strings.HasSuffix(part, "/")
+		}
+	}
+	return scopes
+}
+
+// parseLife refuses 0, which a script's unset variable could give, and which must not mean for ever.
+func parseLife(text string) (time.Duration, error) {
+	life, err := parseDuration(text)
+	if err == nil && life == 0 {
+		err = errors.New("write a duration above 0, such as 90m or 30d")
+	}
+	return life, err
 }
 
 func (a *app) keyCreateCommand() *cobra.Command {
@@ -70,6 +98,7 @@ func (a *app) keyCreateCommand() *cobra.Command {
 			return a.print(key, func(p page) { describeKey(p, key) })
 		})
 	rights = addRightsFlags(command, false)
+	command.Flags().Var(valueFlag("duration", &options.Life, parseLife), "expires", "it stops working after this `DURATION`, such as 30d (default: never)")
 	// This gives one key every right; nothing was measured. It is off so that one lab cannot harm another's data (journal
 	// 49). Turn it on for operators' keys alone.
 	command.Flags().BoolVar(&options.Admin, "admin", false, "it may do anything: in every namespace, to nodes, and to keys")
@@ -98,7 +127,7 @@ func (a *app) saveKey(file, clusterID string, key *client.Key) {
 
 func (a *app) keySetCommand() *cobra.Command {
 	var rights func() (map[string]client.Right, error)
-	command := a.writing("set NAME", "Change a key's rights in some namespaces, and leave the others", 1,
+	command := a.writing("set NAME", "Change some of a key's rights, and leave the others", 1,
 		func(ctx context.Context, c *client.Client, args []string) error {
 			changes, err := rights()
 			if err != nil {
@@ -123,9 +152,9 @@ func (a *app) listKeys(ctx context.Context, c *client.Client, _ []string) error 
 		return err
 	}
 	return a.print(keys, func(p page) {
-		p.line("NAME\tACCESS KEY\tRIGHTS")
+		p.line("NAME\tACCESS KEY\tRIGHTS\tEXPIRES")
 		for _, key := range keys {
-			p.line("%s\t%s\t%s", key.Name, key.AccessKey, formatRights(key))
+			p.line("%s\t%s\t%s\t%s", key.Name, key.AccessKey, formatRights(key), formatExpiry(key.Expires))
 		}
 	})
 }
@@ -144,6 +173,19 @@ func describeKey(p page, key client.Key) {
 		p.line("secret key\t%s", key.SecretKey)
 	}
 	p.line("rights\t%s", formatRights(key))
+	if !key.Expires.IsZero() {
+		p.line("expires\t%s", formatExpiry(key.Expires))
+	}
+}
+
+func formatExpiry(expires time.Time) string {
+	switch {
+	case expires.IsZero():
+		return "never"
+	case expires.Before(time.Now()):
+		return formatTime(expires) + " (expired)"
+	}
+	return formatTime(expires)
 }
 
 func formatRights(key client.Key) string {

@@ -243,6 +243,7 @@ func (n *node) live(ctx context.Context, front *front) error {
 	}
 	running.disks, running.times = []*watchedFS{n.storeFS, n.metaFS, n.ownFS}, &n.times
 	running.guard = n.startGuard(parts, fleet)
+	running.guard.TellTimeBy(running.member)
 	n.startRepair(running)
 	n.startKeeper(running)
 	if n.record.Gateway {

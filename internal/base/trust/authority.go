@@ -20,6 +20,7 @@ import (
 	"encoding/pem"
 	"io"
 	"math/big"
+	"strconv"
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
@@ -59,9 +60,9 @@ func NewToken() Token {
 
 // Authority is what every holder of one token has in common.
 type Authority struct {
-	key         *ecdsa.PrivateKey
-	certificate *x509.Certificate
-	secrets     []byte
+	key                  *ecdsa.PrivateKey
+	certificate          *x509.Certificate
+	secrets, generations []byte
 }
 
 // NewAuthority derives the authority of a token.
@@ -69,7 +70,7 @@ func NewAuthority(token Token) (*Authority, error) {
 	if len(token) < minTokenBytes {
 		return nil, errs.New(errs.Invalid, "a token has at least %d random characters; `varve token FILE` makes one", minTokenBytes)
 	}
-	a := &Authority{secrets: derive([]byte(token), "varve 1: secrets of access keys")}
+	a := &Authority{secrets: derive([]byte(token), "varve 1: secrets of access keys"), generations: derive([]byte(token), "varve 3: generations of secrets")}
 	// One number in 2^32 is too large for the curve.
 	for seed := []byte(token); a.key == nil; {
 		seed = derive(seed, "varve 1: certificate authority")
@@ -118,13 +119,20 @@ func (a *Authority) PEM() []byte {
 }
 
 // Secret returns the secret that goes with an access key, whether or not there is such a key.
-func (a *Authority) Secret(accessKey string) string {
+func (a *Authority) Secret(accessKey string) string { return a.SecretAt(accessKey, 0) }
+
+// SecretAt is Secret for a key whose record gives its secret a generation.
+func (a *Authority) SecretAt(accessKey string, generation uint64) string {
 	if accessKey == FirstAccessKey {
 		// Older configs hold this name with its plain secret, which would open every cluster of the token. No command gives out this one.
 		accessKey += " of any cluster"
 	}
+	from := a.secrets
+	if generation != 0 {
+		from = derive(a.generations, strconv.FormatUint(generation, 10))
+	}
 	// Letters and digits only, so that it needs no quoting in a URL or on a command line.
-	secret := base64.RawURLEncoding.AppendEncode(make([]byte, 0, 64), derive(a.secrets, accessKey)[:secretBytes])
+	secret := base64.RawURLEncoding.AppendEncode(make([]byte, 0, 64), derive(from, accessKey)[:secretBytes])
 	for i, c := range secret {
 		if c == '-' || c == '_' {
 			secret[i] = 'x'

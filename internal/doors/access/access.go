@@ -6,18 +6,12 @@ package access
 
 import (
 	"context"
-	"crypto/sha256"
-	"crypto/subtle"
-	"encoding/base64"
-	"net/http"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
-	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/internal/base/trust"
 	"github.com/tidewater-imaging/varve/internal/fleet/membership"
 	"github.com/tidewater-imaging/varve/internal/gateway/admit"
@@ -38,9 +32,6 @@ const (
 	// Admin is for creating, configuring and deleting the namespace, and for deleting its snapshots.
 	Admin = varvepb.Right_ADMIN
 )
-
-// An Authorization header of up to usualHeaderBytes is hashed without an allocation.
-const usualHeaderBytes = 128
 
 // RootGroup is the root group, as route.Client reaches it.
 type RootGroup interface {
@@ -66,8 +57,9 @@ type Guard struct {
 	root      RootGroup
 	news      news
 	gateways  Gateways
+	clocks    Clocks
 	sighted   atomic.Pointer[sighting]
-	// secrets has those of the map's keys that have been used, by access key.
+	// secrets has those of the map's keys that have been used, by secretOf.
 	secrets sync.Map
 	// proved has the access key of each Authorization header that has shown the secret of one in the map. That is all that is
 	// remembered: whether the key still holds is looked up for each request. It goes by the header's SHA-256, so that the time
@@ -86,48 +78,12 @@ func (g *Guard) Among(gateways Gateways) { g.gateways = gateways }
 // Open reports whether the node runs without a token. There are then no secrets to check, and everyone may do anything.
 func (g *Guard) Open() bool { return g.authority == nil }
 
-// Secret returns what the holder of an access key must prove that it knows. It says nothing of whether there is such a key.
-func (g *Guard) Secret(accessKey string) string {
-	if g.Open() {
-		return ""
-	}
-	if secret, found := g.secrets.Load(accessKey); found {
-		return secret.(string)
-	}
-	secret := g.authority.Secret(accessKey)
-	if keyIn(g.maps.Map(), accessKey) != nil {
-		g.secrets.Store(strings.Clone(accessKey), secret)
-	}
-	return secret
-}
-
 // keyIn returns the key that a caller means, even a revoked one, or nil.
 func keyIn(m *cluster.Map, accessKey string) *clusterpb.Key {
 	if accessKey != trust.FirstAccessKey && strings.HasPrefix(accessKey, trust.FirstKeyPrefix) && accessKey == trust.FirstKeyOf(m.ClusterID()) {
 		accessKey = trust.FirstAccessKey
 	}
 	return m.Key(accessKey)
-}
-
-// Basic returns the caller that a request names by HTTP Basic authentication.
-func (g *Guard) Basic(r *http.Request) (Caller, error) {
-	if g.Open() || len(r.Header["Authorization"]) == 0 {
-		return g.Caller(r.Context(), cluster.Anonymous)
-	}
-	header := r.Header["Authorization"][0]
-	sum := sha256.Sum256(append(make([]byte, 0, usualHeaderBytes), header...))
-	if accessKey, found := g.proved.Load(sum); found {
-		return g.Caller(r.Context(), accessKey.(string))
-	}
-	accessKey, secret, ok := r.BasicAuth()
-	if !ok || accessKey == cluster.Anonymous || subtle.ConstantTimeCompare([]byte(secret), []byte(g.Secret(accessKey))) != 1 {
-		return Caller{}, errs.New(errs.Denied, "the access key and its secret are not of this cluster, or do not go together")
-	}
-	// Only the usual spelling is kept, so that there is one for each key.
-	if key := keyIn(g.maps.Map(), accessKey); key != nil && header == "Basic "+base64.StdEncoding.EncodeToString([]byte(accessKey+":"+secret)) {
-		g.proved.Store(sum, key.AccessKey)
-	}
-	return g.Caller(r.Context(), accessKey)
 }
 
 // Caller returns the holder of an access key whose secret has been proved, or an anonymous caller for "".
@@ -152,13 +108,19 @@ func (g *Guard) Caller(ctx context.Context, accessKey string) (Caller, error) {
 	if key == nil {
 		return Caller{}, errs.New(errs.Denied, "the access key is not of this cluster")
 	}
-	if key.Revoked {
-		return Caller{}, errRevoked()
+	caller := Caller{guard: g, accessKey: key.AccessKey, name: key.Name}
+	if key.ExpiresUnix != 0 {
+		if _, err := g.awaitNow(ctx); err != nil {
+			return Caller{}, err
+		}
+	}
+	if err := caller.checkLive(key); err != nil {
+		return Caller{}, err
 	}
 	if key.AccessKey != cluster.Anonymous {
 		trust.ConnOf(ctx).Vouch()
 	}
-	return counted(ctx, Caller{guard: g, accessKey: key.AccessKey, name: key.Name})
+	return counted(ctx, caller)
 }
 
 // mendsRoot reports whether a key can always ask how the nodes are, since that is how a root is mended: the first, or once that is
@@ -205,97 +167,48 @@ func While(ctx context.Context, allowed func() error) context.Context {
 	return route.WithPermit(ctx, allowed)
 }
 
-// Has reports whether the caller's own key has a right, by what this node knows now.
-func (c Caller) Has(right Right, namespace string) bool {
-	return c.guard.Open() || cluster.RightOf(c.guard.maps.Map().Key(c.accessKey), namespace) >= right
-}
-
-// Sees reports whether the caller may read a namespace, be it only because that is public.
-func (c Caller) Sees(namespace string) bool {
-	m := c.guard.maps.Map()
-	return c.Has(Read, namespace) || m.Public(namespace) && !m.Key(c.accessKey).GetRevoked()
-}
-
-// Knows reports whether this node has heard of a namespace, and the caller sees it.
-func (c Caller) Knows(namespace string) bool {
-	return c.guard.maps.Map().Namespace(namespace) != nil && c.Sees(namespace)
-}
-
-// Public reports whether a namespace is read without a key.
-func (g *Guard) Public(namespace string) bool { return g.maps.Map().Public(namespace) }
-
-// May returns nil if the caller has a right in a namespace. A refusal is the same whether or not that exists.
-// A door asks before it takes a body, and again at the end of a long one.
-func (c Caller) May(ctx context.Context, right Right, namespace string) error {
-	if err := c.guard.checkWord(ctx, c.accessKey); err != nil {
-		return err
-	}
-	if c.is(ctx, right, func() bool { return c.Has(right, namespace) || right == Read && c.Sees(namespace) }) {
-		return nil
-	}
-	return c.refusal("the right to %s %.80q", verb(right), namespace)
-}
-
-// MayWriteSomewhere is for a body that must be read before it is known where it goes.
-func (c Caller) MayWriteSomewhere(ctx context.Context) error {
-	writer := func() bool {
-		key := c.guard.maps.Map().Key(c.accessKey)
-		return key.GetAdmin() || slices.ContainsFunc(key.GetGrants(), func(g *varvepb.Grant) bool { return g.Right >= Write })
-	}
-	if c.is(ctx, Write, writer) {
-		return nil
-	}
-	return c.refusal("the right to write")
-}
-
-// is asks the root before it says no, since a right may be only moments old, unless it is one that the caller can never have.
-func (c Caller) is(ctx context.Context, right Right, allowed func() bool) bool {
-	if c.guard.Open() {
-		return true
-	}
-	if c.guard.news.keepUp(ctx); allowed() {
-		return true
-	}
-	return (!c.Anonymous() || right == Read) && c.guard.news.catchUp(ctx) && allowed()
-}
-
-// MayRead is May for a read at a ref. What a transaction holds is not published yet, and is for writers only.
-func (c Caller) MayRead(ctx context.Context, namespace, ref string) error {
-	if names.IsTransaction(ref) {
-		return c.May(ctx, Write, namespace)
-	}
-	return c.May(ctx, Read, namespace)
-}
-
 // MayOperate returns nil if the caller is an admin of the whole cluster: of its nodes and its keys.
 func (c Caller) MayOperate() error {
-	if c.guard.Open() || c.guard.maps.Map().Key(c.accessKey).GetAdmin() {
+	if c.guard.Open() || c.key().GetAdmin() {
 		return nil
 	}
 	return c.refusal("the rights of the cluster's admin")
 }
 
-// HasKey returns nil unless the caller is anonymous, or has been revoked.
+// HasKey returns nil unless the caller is anonymous, or its key has ended.
 func (c Caller) HasKey() error {
-	if c.Anonymous() || !c.guard.Open() && c.guard.maps.Map().Key(c.accessKey).GetRevoked() {
+	if c.Anonymous() || !c.guard.Open() && c.key() == nil {
 		return c.refusal("a key")
 	}
 	return nil
 }
 
 func (c Caller) refusal(needed string, args ...any) error {
-	switch {
-	case c.Anonymous():
+	if c.Anonymous() {
 		return errs.New(errs.Denied, "no access key was given, and this needs "+needed, args...)
-	case c.guard.maps.Map().Key(c.accessKey).GetRevoked():
-		return errRevoked()
+	}
+	if err := c.checkLive(c.guard.maps.Map().Key(c.accessKey)); err != nil {
+		return err
 	}
 	return errs.New(errs.Denied, "key %s lacks "+needed, append([]any{c.name}, args...)...)
 }
 
-func verb(right Right) string {
-	if right == Admin {
-		return "administer"
+// key returns the caller's record as it is now, or nil once that opens nothing any more.
+func (c Caller) key() *clusterpb.Key {
+	key := c.guard.maps.Map().Key(c.accessKey)
+	if c.checkLive(key) != nil {
+		return nil
 	}
-	return strings.ToLower(right.String())
+	return key
+}
+
+// checkLive looks at the clock only for a key that has an end.
+func (c Caller) checkLive(key *clusterpb.Key) error {
+	switch {
+	case key == nil || key.Revoked:
+		return errRevoked()
+	case key.ExpiresUnix != 0 && cluster.Expired(key, c.guard.now().Unix()):
+		return errs.New(errs.Denied, "the access key expired at %s", time.Unix(key.ExpiresUnix, 0).UTC().Format(time.RFC3339))
+	}
+	return nil
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/trust"
 	"github.com/tidewater-imaging/varve/internal/gateway/bind"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
@@ -37,6 +38,14 @@ func (g *Guard) CreateKey(ctx context.Context, r *varvepb.CreateKeyRequest) (*va
 	}
 	sum := sha256.Sum256(nonce)
 	made := cluster.Granted(&clusterpb.Key{AccessKey: "VK" + base32.StdEncoding.EncodeToString(sum[:])[:18], Name: r.Name, Admin: r.Admin}, r.Grants...)
+	var err error
+	made.ExpiresUnix, err = g.endOfLife(ctx, r.LifeSeconds)
+	if err != nil {
+		return nil, err
+	}
+	if err := g.freeName(ctx, r.Name); err != nil {
+		return nil, err
+	}
 	key, err := g.change(ctx, nil, func(m *cluster.Map) (*clusterpb.Key, error) {
 		earlier := m.Key(made.AccessKey)
 		if earlier != nil && (earlier.Name != made.Name || earlier.Revoked) {
@@ -45,12 +54,26 @@ func (g *Guard) CreateKey(ctx context.Context, r *varvepb.CreateKeyRequest) (*va
 		if earlier != nil {
 			return earlier, nil
 		}
+		made.Secret = firstSecret(m)
 		return made, bind.CheckMeant(ctx, m, r.Grants...)
 	})
 	if err == nil {
 		key.SecretKey = g.Secret(key.AccessKey)
 	}
 	return key, err
+}
+
+// freeName revokes the key that has a name if it has expired, so that another can take the name.
+func (g *Guard) freeName(ctx context.Context, name string) error {
+	holder := g.maps.Map().KeyNamed(name)
+	if !cluster.Expired(holder, g.now().Unix()) {
+		return nil
+	}
+	_, err := g.RevokeKey(ctx, &varvepb.RevokeKeyRequest{AccessKey: holder.AccessKey})
+	if errs.Is(err, errs.NotFound) {
+		return nil // It has been forgotten meanwhile.
+	}
+	return err
 }
 
 // UpdateKey changes a key's rights in the namespaces that the request names.
@@ -60,8 +83,23 @@ func (g *Guard) UpdateKey(ctx context.Context, r *varvepb.UpdateKeyRequest) (*va
 		if err != nil {
 			return nil, err
 		}
-		return cluster.Granted(key, r.Grants...), bind.CheckMeant(ctx, m, r.Grants...)
+		key = cluster.Granted(key, r.Grants...)
+		return key, cmp.Or(checkTaken(key, r.Grants), bind.CheckMeant(ctx, m, r.Grants...))
 	})
+}
+
+// checkTaken refuses to say that a right has been taken away or lowered while a wider grant still gives it.
+func checkTaken(key *clusterpb.Key, asked []*varvepb.Grant) error {
+	for _, grant := range asked {
+		for _, wider := range cluster.GrantsOf(key) {
+			need := Need{Right: grant.Right + 1, Namespace: grant.Namespace, Ref: grant.Snapshot, Path: grant.Folder}
+			if need.metBy(wider) {
+				return errs.New(errs.Invalid, "key %s would keep the right to %s %s, since it has that in all of %s; nothing was changed",
+					key.Name, verb(wider.Right), cluster.ScopeOf(grant), cluster.ScopeOf(wider))
+			}
+		}
+	}
+	return nil
 }
 
 // RevokeKey ends a key for good. Its name may be given to another. A name that only revoked keys have had is no error, so that a
@@ -81,7 +119,7 @@ func (g *Guard) RevokeKey(ctx context.Context, r *varvepb.RevokeKeyRequest) (*va
 			// It may be a late copy of a request that has revoked the name's last owner.
 			return nil, errs.New(errs.Conflict, "the name %q may have had another owner, so nothing was applied; ask again with the access_key %s", r.Name, g.describe(key).AccessKey)
 		}
-		return &clusterpb.Key{AccessKey: key.AccessKey, Name: key.Name, Revoked: true, Epoch: key.Epoch}, nil
+		return cluster.Revoked(key), nil
 	})
 }
 
@@ -178,11 +216,17 @@ func (g *Guard) change(ctx context.Context, seenEpoch *uint64, want func(*cluste
 			return g.describe(key), nil
 		case proto.Equal(key, refused):
 			return nil, refusal
+		case cluster.NeedsLevelThree(key) && m.ClusterLevel() < level.Three:
+			return nil, errNeedsUpgrade()
 		}
 		if err := m.CheckUnchanged(max(key.Epoch, m.DeletedAt(key)), seenEpoch); err != nil {
 			return nil, err
 		}
-		result, err := g.root.Root(ctx, &clusterpb.Command{Op: &clusterpb.Command_PutKey{PutKey: key}, SeenEpoch: m.Epoch()})
+		command := &clusterpb.Command{Op: &clusterpb.Command_PutKey{PutKey: key}, SeenEpoch: m.Epoch()}
+		if m.ClusterLevel() >= level.Three {
+			command.NowUnix = g.now().Unix()
+		}
+		result, err := g.root.Root(ctx, command)
 		if err == nil && g.maps.Map().Epoch() < result.GetEpoch() {
 			return nil, errs.New(errs.Unknown, "the key is changed, but this gateway has lost the root before it could tell the others; it is safe to ask again")
 		}
@@ -194,6 +238,10 @@ func (g *Guard) change(ctx context.Context, seenEpoch *uint64, want func(*cluste
 		}
 	}
 	return nil, errs.New(errs.Unknown, "the key is being changed by too many at once; it is safe to ask again")
+}
+
+func errNeedsUpgrade() error {
+	return errs.New(errs.Invalid, "this needs level 3, since a gateway of the release before would not obey it; run `varve upgrade finish` first")
 }
 
 // refresh takes the map before it checks the caller's right, so that the map has no successor of the namespace in which that held.
@@ -210,5 +258,5 @@ func (g *Guard) describe(key *clusterpb.Key) *varvepb.Key {
 	if accessKey == trust.FirstAccessKey {
 		accessKey = trust.FirstKeyOf(g.maps.Map().ClusterID())
 	}
-	return &varvepb.Key{Name: key.Name, AccessKey: accessKey, Admin: key.Admin, Grants: key.Grants}
+	return &varvepb.Key{Name: key.Name, AccessKey: accessKey, Admin: key.Admin, Grants: cluster.GrantsOf(key), ExpiresUnix: key.ExpiresUnix}
 }

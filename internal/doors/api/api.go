@@ -121,6 +121,10 @@ func method[Req, Resp any, In message[Req], Out message[Resp]](serve func(contex
 }
 
 func methodUpTo[Req, Resp any, In message[Req], Out message[Resp]](maxBytes int64, serve func(context.Context, In) (Out, error), allowed rule[In]) endpoint {
+	return methodFor(maxBytes, func(ctx context.Context, _ access.Caller, request In) (Out, error) { return serve(ctx, request) }, allowed)
+}
+
+func methodFor[Req, Resp any, In message[Req], Out message[Resp]](maxBytes int64, serve func(context.Context, access.Caller, In) (Out, error), allowed rule[In]) endpoint {
 	known := shapeOf(In(nil).ProtoReflect().Descriptor())
 	return func(d *door, w http.ResponseWriter, r *http.Request, caller access.Caller) error {
 		request := In(new(Req))
@@ -138,7 +142,7 @@ func methodUpTo[Req, Resp any, In message[Req], Out message[Resp]](maxBytes int6
 		case *varvepb.GetNamespaceRequest:
 			d.nameGateways(w, request.Name)
 		}
-		response, err := serve(access.While(ctx, permit), request)
+		response, err := serve(access.While(ctx, permit), caller, request)
 		if err != nil {
 			return err
 		}
@@ -232,8 +236,20 @@ func (d *door) admitCommit(next endpoint) endpoint {
 	}
 }
 
-// commit goes by the idempotency key of one that finds no room, which its first run may have taken.
-func (d *door) commit(ctx context.Context, r *varvepb.CommitRequest) (*varvepb.Outcome, error) {
+func (d *door) commit(ctx context.Context, caller access.Caller, r *varvepb.CommitRequest) (*varvepb.Outcome, error) {
+	writer := caller.WriterIn(r.Namespace)
+	for _, change := range r.Changes {
+		if err := writer.MayChange(ctx, r.Transaction, change); err != nil {
+			return nil, err
+		}
+	}
+	writer.Own(r.Options)
+	outcome, err := d.commitEvenIfFull(ctx, r)
+	return outcome, writer.Screen(err)
+}
+
+// commitEvenIfFull goes by the idempotency key of one that finds no room, which its first run may have taken.
+func (d *door) commitEvenIfFull(ctx context.Context, r *varvepb.CommitRequest) (*varvepb.Outcome, error) {
 	key := r.Options.GetIdempotencyKey()
 	if key != "" {
 		if outcome, err := d.commitOnce(ctx, r.CloneVT(), ""); !errs.Is(err, errs.Full) || errs.From(err, "").Settled {

@@ -31,7 +31,7 @@ func (d *door) getFile(w http.ResponseWriter, r *http.Request, caller access.Cal
 	if err != nil {
 		return err
 	}
-	allowed := func() error { return caller.MayRead(r.Context(), namespace, ref) }
+	allowed := func() error { return caller.MayReadFile(r.Context(), namespace, ref, path) }
 	if err := allowed(); err != nil {
 		return err
 	}
@@ -166,12 +166,12 @@ func (d *door) putFile(w http.ResponseWriter, r *http.Request, caller access.Cal
 	if err != nil {
 		return err
 	}
-	defer p.Close()
+	defer p.publish.Close()
 	if err := p.LookUp(options.IdempotencyKey); err != nil {
 		return err
 	}
 	body := patient.Body(w, r)
-	body.Stalled = p.Stalled
+	body.Stalled = p.publish.Stalled
 	var content io.Reader = body
 	if want := r.Header.Get(varvepb.HeaderSHA256); want != "" {
 		content = hashedBody{content, sha256.New(), want}
@@ -179,7 +179,7 @@ func (d *door) putFile(w http.ResponseWriter, r *http.Request, caller access.Cal
 	if err := p.Add(change, upload.Whole{Reader: content}); err != nil {
 		return err
 	}
-	outcome, err := d.commitIfAllowed(w, r, caller, where, p, options)
+	outcome, err := d.commitIfAllowed(w, where, &p, options)
 	if err == nil {
 		writeMessage(w, wantsBinary(r), http.StatusOK, outcome)
 	}

@@ -4,10 +4,8 @@ import (
 	"cmp"
 	"context"
 	"net/http"
-	"slices"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
-	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/internal/doors/access"
 	"github.com/tidewater-imaging/varve/internal/fleet/admin"
 	"github.com/tidewater-imaging/varve/internal/fleet/salvage"
@@ -15,7 +13,8 @@ import (
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
-// rule says whether a caller may make a request. No method can be listed without one.
+// rule says whether a caller may make a request. No method can be listed without one. Those in this file ask for a whole namespace,
+// and so refuse a key for a snapshot or a folder. limited.go and transactions.go have those that let one in.
 type rule[In any] func(context.Context, access.Caller, In) error
 
 func (d *door) listMethods(f *admin.Fleet, s *salvage.Salvage) map[string]endpoint {
@@ -31,8 +30,8 @@ func (d *door) listMethods(f *admin.Fleet, s *salvage.Salvage) map[string]endpoi
 		"GetDrain":   method(f.GetDrain, operator),
 		"RemoveNode": method(f.RemoveNode, operator),
 		"OkToStop":   method(f.OkToStop, operator),
-		"CreateKey":  method(deposited(g, d.guard.CreateKey), operator),
-		"UpdateKey":  method(deposited(g, w.updateKey), operator),
+		"CreateKey":  method(granting(d, deposited(g, d.guard.CreateKey)), operator),
+		"UpdateKey":  method(granting(d, deposited(g, w.updateKey)), operator),
 		"RevokeKey":  method(w.untilEnded(deposited(g, w.revokeKey)), operator),
 		"ListKeys":   method(d.guard.ListKeys, operator),
 
@@ -49,28 +48,28 @@ func (d *door) listMethods(f *admin.Fleet, s *salvage.Salvage) map[string]endpoi
 		"DeleteSnapshot":  method(g.Commits.DeleteSnapshot, owner),
 		"Audit":           method(g.Audit, owner),
 
-		"Commit":            d.admitCommit(methodUpTo(maxCommitBytes, d.commit, writer)),
-		"FindBlocks":        method(g.Reads.FindBlocks, writer),
-		"CommitTransaction": method(g.Commits.CommitTransaction, writer),
-		"ListTransactions":  method(g.Reads.ListTransactions, lister),
+		"Commit":            d.admitCommit(methodFor(maxCommitBytes, d.commit, partWriter)),
+		"FindBlocks":        inView(d.findBlocks, partWriter),
+		"CommitTransaction": inView(d.commitTransaction, d.committer),
+		"ListTransactions":  inView(d.listTransactions, lister),
 		"CreateSnapshot":    method(g.Commits.CreateSnapshot, writer),
-		"Settle":            method(g.Commits.Settle, writer),
+		"Settle":            inView(d.settle, partWriter),
 
-		"BeginTransaction": method(g.Commits.BeginTransaction, beginner),
-		"RenewTransaction": method(g.Commits.RenewTransaction, d.holder),
-		"AbortTransaction": method(g.Commits.AbortTransaction, d.holder),
+		"BeginTransaction": inView(d.beginTransaction, beginner),
+		"RenewTransaction": inView(d.renewTransaction, d.renewer),
+		"AbortTransaction": method(g.Commits.AbortTransaction, ender[*varvepb.TransactionRequest](d)),
 
-		"GetNamespace":   method(g.Namespaces.GetNamespace, named[*varvepb.GetNamespaceRequest](access.Read)),
-		"Stat":           method(g.Reads.Stat, readerAtRef),
-		"List":           method(g.Reads.List, readerAtRef),
-		"ReadFiles":      method(d.readFiles, readerAtRef),
-		"Log":            method(g.Reads.Log, readerAtRef),
-		"Diff":           method(g.Reads.Diff, readerAtBothRefs),
-		"ListSnapshots":  method(g.Reads.ListSnapshots, reader),
+		"GetNamespace":   inView(d.getNamespace, describer),
+		"Stat":           method(g.Reads.Stat, fileReader),
+		"List":           inView(d.list, folderReader),
+		"ReadFiles":      method(d.readFiles, filesReader),
+		"Log":            inView(d.readLog, logReader),
+		"Diff":           inView(d.diff, diffReader),
+		"ListSnapshots":  inView(d.listSnapshots, snapshotsReader),
 		"FeedKeys":       method(g.Reads.FeedKeys, reader),
 		"Feed":           method(g.Reads.Feed, reader),
-		"ListLost":       method(listLost, reader),
-		"ListNamespaces": (*door).listNamespaces,
+		"ListLost":       inView(lostInView(listLost), someFolderReader),
+		"ListNamespaces": inView(d.listNamespaces, keyHolder),
 	}
 }
 
@@ -130,66 +129,4 @@ func reader[In inNamespace](ctx context.Context, c access.Caller, r In) error {
 
 func readerAtRef[In atRef](ctx context.Context, c access.Caller, r In) error {
 	return c.MayRead(ctx, r.GetNamespace(), r.GetRef())
-}
-
-func readerAtBothRefs(ctx context.Context, c access.Caller, r *varvepb.DiffRequest) error {
-	if err := c.MayRead(ctx, r.Namespace, r.FromRef); err != nil {
-		return err
-	}
-	return c.MayRead(ctx, r.Namespace, r.ToRef)
-}
-
-// lister lets a reader see the branches, which it may read.
-func lister(ctx context.Context, c access.Caller, r *varvepb.ListTransactionsRequest) error {
-	if r.Branches {
-		return reader(ctx, c, r)
-	}
-	return writer(ctx, c, r)
-}
-
-// onlyReads leaves out those to whom a namespace is merely public, who must not be able to use up its transactions.
-func onlyReads(c access.Caller, namespace string) bool {
-	return !c.Anonymous() && c.Has(access.Read, namespace) && !c.Has(access.Write, namespace)
-}
-
-// beginner lets a reader hold the version that it reads. The hold bears the key's name, by which holder knows it.
-func beginner(ctx context.Context, c access.Caller, r *varvepb.BeginTransactionRequest) error {
-	if !r.ReadOnly || !onlyReads(c, r.Namespace) {
-		if r.ReadOnly && r.Author != c.Name() && names.CheckKey(r.Author) == nil {
-			r.Author += " (reading)" // No key can have that name, and so take the hold for its own.
-		}
-		return writer(ctx, c, r)
-	}
-	r.Author = c.Name()
-	return readerAtRef(ctx, c, r)
-}
-
-// holder lets a reader renew and end its own holds, and no other transaction.
-func (d *door) holder(ctx context.Context, c access.Caller, r *varvepb.TransactionRequest) error {
-	if !onlyReads(c, r.Namespace) {
-		return writer(ctx, c, r)
-	}
-	open, err := d.gateway.Reads.ListTransactions(ctx, &varvepb.ListTransactionsRequest{Namespace: r.Namespace})
-	own := func(t *varvepb.Transaction) bool {
-		return t.Ref == r.Transaction && t.State == "read-only" && t.Author == c.Name()
-	}
-	if err != nil || slices.ContainsFunc(open.Transactions, own) {
-		return err
-	}
-	return writer(ctx, c, r)
-}
-
-// listNamespaces shows a key the namespaces that it may read.
-func (d *door) listNamespaces(w http.ResponseWriter, r *http.Request, c access.Caller) error {
-	visible := func(ctx context.Context, r *varvepb.ListNamespacesRequest) (*varvepb.ListNamespacesResponse, error) {
-		list, err := d.gateway.ListNamespaces(ctx, r)
-		if err == nil {
-			list.Namespaces = slices.DeleteFunc(list.Namespaces, func(ns *varvepb.Namespace) bool { return !c.Sees(ns.Name) })
-		}
-		if err == nil && r.Describe {
-			d.gateway.Describe(ctx, list.Namespaces)
-		}
-		return list, err
-	}
-	return method(visible, func(context.Context, access.Caller, *varvepb.ListNamespacesRequest) error { return c.HasKey() })(d, w, r, c)
 }

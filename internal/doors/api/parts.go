@@ -80,6 +80,8 @@ type fileParts struct {
 	leftBytes uint64
 	sum       uint32
 	skipped   *blockpb.Block
+	// maySkip is the refusal for a block that is left out, or nil.
+	maySkip error
 }
 
 func (f *fileParts) Skipped() *blockpb.Block {
@@ -98,6 +100,9 @@ func (f *fileParts) Read(buffer []byte) (int, error) {
 		case *varvepb.PublishPart_DataBytes:
 			f.leftBytes = part.DataBytes
 		case *varvepb.PublishPart_Known:
+			if f.maySkip != nil {
+				return 0, f.maySkip
+			}
 			f.skipped, err = upload.ParseBlock(part.Known)
 			return 0, cmp.Or(err, io.EOF)
 		case *varvepb.PublishPart_EndCrc32C:

@@ -35,9 +35,9 @@ func (d *door) publish(w http.ResponseWriter, r *http.Request, caller access.Cal
 		return err
 	}
 	if patient.InMemory(r.Body) {
-		defer p.Release()
+		defer p.publish.Release()
 	} else {
-		defer p.Close()
+		defer p.publish.Close()
 	}
 	if ahead := r.Header[varvepb.HeaderKeyAhead]; len(ahead) > 0 {
 		key, err := url.QueryUnescape(ahead[0])
@@ -47,54 +47,55 @@ func (d *door) publish(w http.ResponseWriter, r *http.Request, caller access.Cal
 			return err
 		}
 	}
-	options, err := d.addBody(w, r, p)
+	options, err := d.addBody(w, r, &p)
 	if err != nil {
 		return err
 	}
 	arrived()
-	outcome, err := d.commitIfAllowed(w, r, caller, where, p, options)
+	outcome, err := d.commitIfAllowed(w, where, &p, options)
 	if err == nil {
 		writeMessage(w, true, http.StatusOK, outcome)
 	}
 	return err
 }
 
-func (d *door) addBody(w http.ResponseWriter, r *http.Request, p *commit.Publish) (*varvepb.CommitOptions, error) {
+func (d *door) addBody(w http.ResponseWriter, r *http.Request, p *write) (*varvepb.CommitOptions, error) {
 	body := d.bodies.Get().(*parts)
 	defer d.bodies.Put(body)
 	defer body.Reset(nil)
 	if body.Reset(r.Body); !patient.InMemory(r.Body) {
 		arriving := patient.Body(w, r)
-		arriving.Stalled = p.Stalled
+		arriving.Stalled = p.publish.Stalled
 		body.Reset(arriving)
 	}
 	return addChanges(p, body)
 }
 
 // begin starts a publish to "namespace" or "namespace@txn-…".
-func (d *door) begin(w http.ResponseWriter, r *http.Request, caller access.Caller, where string, query url.Values, mostBytes int64) (*commit.Publish, error) {
+func (d *door) begin(w http.ResponseWriter, r *http.Request, caller access.Caller, where string, query url.Values, mostBytes int64) (write, error) {
 	namespace, ref, err := splitRef(where)
 	if err != nil {
-		return nil, err
+		return write{}, err
 	}
-	if err := caller.May(r.Context(), access.Write, namespace); err != nil {
-		return nil, err
+	writer, err := caller.BeginWrite(r.Context(), namespace)
+	if err != nil {
+		return write{}, err
 	}
 	to := commit.Destination{Namespace: namespace, Transaction: ref, Protection: query.Get("protection"), Hold: query.Has("hold")}
 	if to.Hold && (ref == "" || query.Get("hold") != "true") {
-		return nil, errs.New(errs.Invalid, "hold can only be true, and only in a transaction")
+		return write{}, errs.New(errs.Invalid, "hold can only be true, and only in a transaction")
 	}
 	p, err := d.gateway.Commits.Begin(r.Context(), to, mostBytes)
 	if err != nil {
 		d.nameGateways(w, namespace)
 	}
-	return p, err
+	return write{publish: p, writer: writer, ctx: r.Context(), transaction: ref}, writer.Screen(err)
 }
 
 // commitIfAllowed asks again, since an upload can outlast its key.
-func (d *door) commitIfAllowed(w http.ResponseWriter, r *http.Request, caller access.Caller, where string, p *commit.Publish, options *varvepb.CommitOptions) (*varvepb.Outcome, error) {
+func (d *door) commitIfAllowed(w http.ResponseWriter, where string, p *write, options *varvepb.CommitOptions) (*varvepb.Outcome, error) {
 	namespace, _, _ := strings.Cut(where, "@")
-	if err := caller.May(r.Context(), access.Write, namespace); err != nil {
+	if err := p.writer.MayCommit(p.ctx); err != nil {
 		return nil, err
 	}
 	defer d.nameGateways(w, namespace) // The reply takes no memory until it is due.
@@ -145,7 +146,7 @@ func readQuery(r *http.Request, known ...string) (url.Values, int64, error) {
 }
 
 // addChanges reads a publish's body to its end, and returns its last part.
-func addChanges(p *commit.Publish, body *parts) (*varvepb.CommitOptions, error) {
+func addChanges(p *write, body *parts) (*varvepb.CommitOptions, error) {
 	for {
 		part, err := body.next()
 		if err != nil {
@@ -162,7 +163,7 @@ func addChanges(p *commit.Publish, body *parts) (*varvepb.CommitOptions, error) 
 			if put := part.Change.GetPut(); len(put.GetContent()) > 0 {
 				return nil, errs.New(errs.Invalid, "in a publish, a file's bytes follow its change")
 			} else if put != nil {
-				body.file = fileParts{body: body, path: part.Change.Path}
+				body.file = fileParts{body: body, path: part.Change.Path, maySkip: p.writer.MaySkip()}
 				content = &body.file
 			}
 			if err := p.Add(part.Change, content); err != nil {

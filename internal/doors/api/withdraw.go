@@ -7,6 +7,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/doors/access"
 	"github.com/tidewater-imaging/varve/internal/fleet/admin"
+	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
@@ -53,12 +54,12 @@ func (w withdrawals) updateKey(ctx context.Context, r *varvepb.UpdateKeyRequest)
 	had := map[string]varvepb.Right{}
 	if i := slices.IndexFunc(before.Keys, func(key *varvepb.Key) bool { return key.Name == r.Name }); i >= 0 {
 		for _, grant := range before.Keys[i].Grants {
-			had[grant.Namespace] = grant.Right
+			had[cluster.ScopeOf(grant).String()] = grant.Right
 		}
 	}
 	key, err := w.guard.UpdateKey(ctx, r)
 	mayLower := func(grant *varvepb.Grant) bool {
-		return grant.Right <= had[grant.Namespace] && grant.Right != access.Admin
+		return grant.Right <= had[cluster.ScopeOf(grant).String()] && grant.Right != access.Admin
 	}
 	if err != nil || !slices.ContainsFunc(r.Grants, mayLower) {
 		return key, err

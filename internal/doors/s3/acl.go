@@ -6,6 +6,7 @@ import (
 	"github.com/versity/versitygw/s3response"
 
 	"github.com/tidewater-imaging/varve/internal/base/names"
+	"github.com/tidewater-imaging/varve/internal/doors/access"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
@@ -30,7 +31,7 @@ func (r *request) acl() any {
 	switch all := (grantee{Schema: schema, Type: "Group", URI: everyone}); {
 	case r.guard.Open():
 		grants = append(grants, grant{all, "FULL_CONTROL"})
-	case r.guard.Public(r.namespace) && !names.IsTransaction(r.ref):
+	case r.guard.AllowsAnyone(access.ToRead(r.namespace, r.ref, r.key)) && !names.IsTransaction(r.ref):
 		grants = append(grants, grant{all, "READ"})
 	}
 	return struct {

@@ -17,7 +17,6 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/admission"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
-	"github.com/tidewater-imaging/varve/internal/doors/access"
 	"github.com/tidewater-imaging/varve/internal/doors/patient"
 	"github.com/tidewater-imaging/varve/internal/gateway/upload"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
@@ -196,7 +195,7 @@ func (r *request) readXML(document any) error {
 		return s3err.GetMaxMessageLengthExceeded(maxXMLBytes)
 	}
 	// The key may have been revoked while the document came.
-	if err = cmp.Or(b.verdict(err), r.caller.May(r.ctx, access.Write, r.namespace)); err != nil || len(text) == 0 {
+	if err = cmp.Or(b.verdict(err), r.writer.MayCommit(r.ctx)); err != nil || len(text) == 0 {
 		return err
 	}
 	if r.xmlDecoders.Acquire(r.ctx, 1) != nil {

@@ -32,15 +32,15 @@ func (r *request) listBuckets() error {
 	result := s3response.ListAllMyBucketsResult{Prefix: r.query.Get("prefix")}
 	result.Owner.ID, result.Owner.DisplayName = r.caller.Name(), r.caller.Name()
 	listed := &result.Buckets.Bucket
-	for _, ns := range all.Namespaces {
-		if !strings.HasPrefix(ns.Name, result.Prefix) || ns.Name <= r.query.Get("continuation-token") || !r.caller.Sees(ns.Name) {
+	for _, name := range r.bucketsAmong(all.Namespaces) {
+		if !strings.HasPrefix(name, result.Prefix) || name <= r.query.Get("continuation-token") {
 			continue
 		}
 		if len(*listed) == int(limit) {
 			result.ContinuationToken = (*listed)[limit-1].Name
 			break
 		}
-		*listed = append(*listed, s3response.ListAllMyBucketsEntry{Name: ns.Name, BucketRegion: region, CreationDate: time.Unix(0, 0)})
+		*listed = append(*listed, s3response.ListAllMyBucketsEntry{Name: name, BucketRegion: region, CreationDate: time.Unix(0, 0)})
 	}
 	return r.reply(result)
 }

@@ -57,7 +57,7 @@ func (r *request) findSource(detail pb.Detail) (*source, error) {
 	}
 	// From here on the request needs both rights, wherever it is judged again.
 	ctx := r.ctx
-	r.ctx = access.While(ctx, func() error { return cmp.Or(route.Permitted(ctx), r.caller.MayRead(ctx, s.namespace, s.ref)) })
+	r.ctx = access.While(ctx, func() error { return cmp.Or(route.Permitted(ctx), r.caller.MayReadAt(ctx, s.namespace, s.ref, s.key)) })
 	if err := route.Permitted(r.ctx); err != nil {
 		return nil, err
 	}

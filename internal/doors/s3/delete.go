@@ -77,6 +77,11 @@ func (r *request) deleteObjects() error {
 	if len(asked.Deletions) == 0 || len(asked.Deletions) > maxDeletions {
 		return s3err.GetAPIError(s3err.ErrMalformedXML)
 	}
+	for _, d := range asked.Deletions {
+		if err := r.writer.MayChange(r.ctx, r.ref, &varvepb.Change{Path: d.Key}); err != nil {
+			return err
+		}
+	}
 	// The reply repeats the keys, escaped, and cannot be refused once they are deleted.
 	replyBytes := 0
 	for _, d := range asked.Deletions {

@@ -173,7 +173,7 @@ func (o *objectReply) send() (err error) {
 
 func (o *objectReply) Write(data []byte) (int, error) {
 	// A long download ends with its key.
-	if err := o.caller.MayRead(o.ctx, o.namespace, o.ref); err != nil {
+	if err := o.caller.MayReadAt(o.ctx, o.namespace, o.ref, o.key); err != nil {
 		return 0, err
 	}
 	o.start()

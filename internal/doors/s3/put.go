@@ -11,7 +11,6 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
-	"github.com/tidewater-imaging/varve/internal/doors/access"
 	"github.com/tidewater-imaging/varve/internal/gateway/commit"
 	"github.com/tidewater-imaging/varve/internal/gateway/read"
 	"github.com/tidewater-imaging/varve/internal/metadata/route"
@@ -27,6 +26,7 @@ const (
 // publish is this door's one way to write. It makes a commit, or a write to a transaction, which has no version.
 // The body, if there is one, is the only change's.
 func (r *request) publish(transaction string, b *body, changes ...*pb.Change) (version uint64, err error) {
+	defer func() { err = r.writer.Screen(err) }()
 	var size int64
 	if b != nil && changes[0].Reuse == pb.Reuse_REUSE_HINT {
 		size = b.size
@@ -55,7 +55,7 @@ func (r *request) publish(transaction string, b *body, changes ...*pb.Change) (v
 		}
 	}
 	// The key may have been revoked while the body came, or have lost the source of a copy.
-	if err := cmp.Or(r.caller.May(r.ctx, access.Write, r.namespace), route.Permitted(r.ctx)); err != nil {
+	if err := cmp.Or(r.writer.MayCommit(r.ctx), route.Permitted(r.ctx)); err != nil {
 		return 0, err
 	}
 	if to.Attempt != nil && r.keep != nil {

@@ -101,6 +101,8 @@ type request struct {
 	// view is the request's headers and query, as the library takes them.
 	view   fiber.Ctx
 	caller access.Caller
+	// writer is set for an operation that needs the right to write.
+	writer access.Writer
 	signed signature
 	// incoming is the body as it comes off the wire, once that has been opened.
 	incoming *patient.Reader
@@ -171,13 +173,7 @@ func (r *request) serve() (err error) {
 func (r *request) authorize(op *operation) error {
 	ctx := r.ctx
 	allowed := func() error {
-		switch {
-		case op.on == service:
-			return r.caller.HasKey()
-		case op.right == access.Read:
-			return r.caller.MayRead(ctx, r.namespace, r.ref)
-		}
-		return r.caller.May(ctx, op.right, r.namespace)
+		return r.decide(ctx, op)
 	}
 	r.ctx = access.While(ctx, allowed)
 	switch {
@@ -191,7 +187,7 @@ func (r *request) authorize(op *operation) error {
 	if err := allowed(); err != nil || op.right == access.Read {
 		return err
 	}
-	r.mayFence = op.publishes()
+	r.writer, r.mayFence = r.caller.WriterIn(r.namespace), op.publishes()
 	if r.ref == "" || names.IsTransaction(r.ref) {
 		return nil
 	}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
+	"github.com/tidewater-imaging/varve/internal/doors/access"
 	"github.com/tidewater-imaging/varve/internal/gateway/bind"
 	"github.com/tidewater-imaging/varve/internal/gateway/read"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
@@ -98,6 +99,14 @@ func (r *request) openVersion(open opener, a read.Address, id string) (*read.Dow
 			another := errs.New(errs.NotFound, "it is another version")
 			another.Paths = []*varvepb.PathVersion{{Path: a.Path}}
 			return nil, another
+		}
+		return d, err
+	}
+	if !r.caller.Allows(access.ToRead(a.Namespace, "", a.Path)) {
+		// A snapshot's key opens no history, so it gets the object only as the snapshot has it.
+		d, err := at(a.Ref)
+		if noSuchKey(err) {
+			err = s3err.GetNoSuchVersionErr(a.Path, id)
 		}
 		return d, err
 	}

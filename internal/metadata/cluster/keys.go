@@ -7,6 +7,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/internal/base/trust"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
@@ -16,7 +17,7 @@ const (
 	// Anonymous is the access key of callers that have none. Its grants are what makes a namespace public.
 	Anonymous = ""
 
-	// maxKeysBytes counts revoked keys too. It keeps the whole map within one message.
+	// maxKeysBytes keeps the whole map within one message.
 	maxKeysBytes = 384 << 10
 	// keyOverheadBytes is the most that a record's framing and its epoch add.
 	keyOverheadBytes = 16
@@ -53,38 +54,8 @@ func (m *Map) Public(namespace string) bool {
 	return RightOf(m.Key(Anonymous), namespace) >= varvepb.Right_READ
 }
 
-// RightOf returns what a key, which may be nil, allows in a namespace.
-func RightOf(key *clusterpb.Key, namespace string) varvepb.Right {
-	if key.GetAdmin() {
-		return varvepb.Right_ADMIN
-	}
-	if i, found := findGrant(key.GetGrants(), namespace); found {
-		return key.Grants[i].Right
-	}
-	return varvepb.Right_NONE
-}
-
-// Granted returns a copy of a key in which each of the grants has replaced the right in its namespace.
-func Granted(key *clusterpb.Key, grants ...*varvepb.Grant) *clusterpb.Key {
-	key = key.CloneVT()
-	for _, grant := range grants {
-		i, found := findGrant(key.Grants, grant.Namespace)
-		if found {
-			key.Grants = slices.Delete(key.Grants, i, i+1)
-		}
-		if grant.Right != varvepb.Right_NONE {
-			key.Grants = slices.Insert(key.Grants, i, grant)
-		}
-	}
-	return key
-}
-
 func findKey(sorted []*clusterpb.Key, accessKey string) (int, bool) {
 	return slices.BinarySearchFunc(sorted, accessKey, func(k *clusterpb.Key, accessKey string) int { return cmp.Compare(k.AccessKey, accessKey) })
-}
-
-func findGrant(sorted []*varvepb.Grant, namespace string) (int, bool) {
-	return slices.BinarySearchFunc(sorted, namespace, func(g *varvepb.Grant, namespace string) int { return cmp.Compare(g.Namespace, namespace) })
 }
 
 func (m *Map) putKeys(changed []*clusterpb.Key) {
@@ -102,7 +73,7 @@ func (m *Map) putKeys(changed []*clusterpb.Key) {
 // The anonymous key is always among them, so that its epoch moves, and a late command cannot make that name public.
 func (m *Map) withoutGrants(namespace string) (changed []*clusterpb.Key) {
 	for _, key := range m.keys {
-		if _, found := findGrant(key.Grants, namespace); found || key.AccessKey == Anonymous {
+		if hasGrantIn(key, namespace) || key.AccessKey == Anonymous {
 			changed = append(changed, Granted(key, &varvepb.Grant{Namespace: namespace}))
 		}
 	}
@@ -111,12 +82,12 @@ func (m *Map) withoutGrants(namespace string) (changed []*clusterpb.Key) {
 
 // DeletedAt returns an epoch after which no namespace has been deleted that had a name in which the key has a right.
 func (m *Map) DeletedAt(key *clusterpb.Key) uint64 {
-	if len(key.Grants) == 0 {
+	if len(key.Grants)+len(key.LimitedGrants) == 0 {
 		return 0
 	}
 	epoch := m.archivedEpoch // The archive cannot be searched by name.
 	for _, ns := range m.namespaces {
-		if _, found := findGrant(key.Grants, ns.Name); found && ns.Tombstone != nil {
+		if ns.Tombstone != nil && hasGrantIn(key, ns.Name) {
 			epoch = max(epoch, ns.Epoch)
 		}
 	}
@@ -125,7 +96,7 @@ func (m *Map) DeletedAt(key *clusterpb.Key) uint64 {
 
 // putKey is a compare-and-swap, so that a command which comes late cannot give back a right that was taken since,
 // nor give one in the successor of the namespace that its sender saw.
-func (m *Machine) putKey(batch *tables.Batch, key *clusterpb.Key, seenEpoch uint64) *errs.Error {
+func (m *Machine) putKey(batch *tables.Batch, key *clusterpb.Key, seenEpoch uint64, nowUnix int64) *errs.Error {
 	if err := CheckKey(key); err != nil {
 		return errs.From(err, errs.Invalid)
 	}
@@ -137,19 +108,37 @@ func (m *Machine) putKey(batch *tables.Batch, key *clusterpb.Key, seenEpoch uint
 		err := errs.New(errs.Conflict, "a namespace in which key %s was to have a right has been deleted meanwhile", key.Name)
 		err.StaleRequest = true
 		return err
+	case old == nil && seenEpoch < m.state.keysForgottenEpoch:
+		// It may be a late copy of the command that made a key which has since been revoked and forgotten.
+		err := errs.New(errs.Conflict, "keys have been forgotten since key %s was asked for", key.Name)
+		err.StaleRequest = true
+		return err
 	case holder != nil && holder != old:
 		return errs.New(errs.Conflict, "key %s exists already", key.Name)
 	case old.GetAdmin() && !key.Admin && !slices.ContainsFunc(m.state.keys, func(k *clusterpb.Key) bool { return k.Admin && k != old }):
 		return errs.New(errs.Conflict, "%s is the last admin key; create another first", key.Name)
-	case !key.Revoked && key.SizeVT() > old.SizeVT() && m.state.keysBytes()-old.SizeVT()+key.SizeVT()+keyOverheadBytes > maxKeysBytes:
-		return m.neverFits("; revoke keys or take rights away to make room", "the cluster's keys, revoked ones included, have taken all %d bytes that they may", maxKeysBytes)
+	}
+	grows := !key.Revoked && key.SizeVT() > old.SizeVT()
+	if grows && bytesOfKeys(m.state.keys)-old.SizeVT()+key.SizeVT()+keyOverheadBytes > maxKeysBytes {
+		return m.putWhenFull(batch, key, nowUnix)
 	}
 	m.change(batch, &clusterpb.Delta{Keys: []*clusterpb.Key{key}})
 	return nil
 }
 
-func (m *Map) keysBytes() (sum int) {
-	for _, key := range m.keys {
+func (m *Machine) putWhenFull(batch *tables.Batch, key *clusterpb.Key, nowUnix int64) *errs.Error {
+	const remedy = "; revoke keys or take rights away to make room"
+	switch {
+	case m.putInPlaceOfSpentKeys(batch, key, nowUnix, maxKeysBytes):
+		return nil
+	case m.state.level < level.Three:
+		return m.neverFits(remedy, "the cluster's keys, revoked ones included, have taken all %d bytes that they may", maxKeysBytes)
+	}
+	return m.neverFits(remedy, "the cluster's keys have taken all %d bytes that they may", maxKeysBytes)
+}
+
+func bytesOfKeys(keys []*clusterpb.Key) (sum int) {
+	for _, key := range keys {
 		sum += key.SizeVT() + keyOverheadBytes
 	}
 	return sum
@@ -175,5 +164,5 @@ func CheckKey(key *clusterpb.Key) error {
 			return errs.New(errs.Invalid, "key %s cannot have the right %v in %s", key.Name, grant.Right, grant.Namespace)
 		}
 	}
-	return nil
+	return checkLimits(key)
 }

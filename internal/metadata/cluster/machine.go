@@ -160,7 +160,7 @@ func (m *Machine) run(batch *tables.Batch, command *clusterpb.Command) (*cluster
 	case *clusterpb.Command_DeleteNamespace:
 		return nil, m.deleteNamespace(batch, op.DeleteNamespace)
 	case *clusterpb.Command_PutKey:
-		return nil, m.putKey(batch, op.PutKey, command.SeenEpoch)
+		return nil, m.putKey(batch, op.PutKey, command.SeenEpoch, command.NowUnix)
 	case *clusterpb.Command_ChangeReplicas:
 		m.changeReplicas(batch, op.ChangeReplicas)
 		return nil, nil
@@ -190,6 +190,7 @@ func (m *Machine) change(batch *tables.Batch, delta *clusterpb.Delta) {
 	delta.Level, delta.RestClock = max(delta.Level, m.state.level), cmp.Or(delta.RestClock, m.state.restClock)
 	delta.Eras = cmp.Or(delta.Eras, m.state.eras)
 	delta.FinishedLevel = max(delta.FinishedLevel, m.state.finishedLevel)
+	delta.KeysForgottenEpoch = max(delta.KeysForgottenEpoch, m.state.keysForgottenEpoch)
 	if len(delta.Root) == 0 {
 		delta.Root, delta.RootReplicaSet = m.state.root, m.state.rootReplicaSet
 	}
@@ -220,6 +221,7 @@ func write(batch *tables.Batch, delta *clusterpb.Delta) {
 	batch.Put([]byte{headTable}, &clusterpb.Delta{
 		ClusterId: delta.ClusterId, Epoch: delta.Epoch, Root: delta.Root, RootReplicaSet: delta.RootReplicaSet, ArchivedEpoch: delta.ArchivedEpoch,
 		SuccessorsMarked: delta.SuccessorsMarked, Level: delta.Level, FinishedLevel: delta.FinishedLevel, RestClock: delta.RestClock, Eras: delta.Eras,
+		KeysForgottenEpoch: delta.KeysForgottenEpoch,
 	})
 	for _, node := range delta.Nodes {
 		batch.Put(nodeKey(node.Id), node)

@@ -45,7 +45,8 @@ type Map struct {
 	restClock        *clusterpb.RestClock
 	eras             *clusterpb.Eras
 
-	keys []*clusterpb.Key
+	keys               []*clusterpb.Key
+	keysForgottenEpoch uint64
 
 	// homes are in the order of their IDs, and so are the addresses of their gateways.
 	homes        []*clusterpb.Home
@@ -155,7 +156,7 @@ func (m *Map) Since(epoch uint64) *clusterpb.Delta {
 	delta := &clusterpb.Delta{
 		ClusterId: m.clusterID, Since: min(epoch, m.epoch), Epoch: m.epoch, Level: m.level, RestClock: m.restClock, Eras: m.eras,
 		Root: m.root, RootReplicaSet: m.rootReplicaSet, ArchivedEpoch: m.archivedEpoch, SuccessorsMarked: m.successorsMarked,
-		FinishedLevel: m.finishedLevel,
+		FinishedLevel: m.finishedLevel, KeysForgottenEpoch: m.keysForgottenEpoch,
 	}
 	for _, node := range m.nodes {
 		if epoch == 0 || node.Epoch > epoch {
@@ -195,6 +196,9 @@ func (m *Map) with(delta *clusterpb.Delta) *Map {
 	next.dropArchived(delta)
 	if len(delta.GetNamespaces()) > 0 {
 		next.putNamespaces(delta.Namespaces)
+	}
+	if delta.GetKeysForgottenEpoch() > m.keysForgottenEpoch {
+		next.keys, next.keysForgottenEpoch = nil, delta.KeysForgottenEpoch
 	}
 	if len(delta.GetKeys()) > 0 {
 		next.putKeys(delta.Keys)

@@ -37,7 +37,7 @@ _Block = tuple[str, int]
 @contextmanager
 def sent_ahead(session: Session, to: Address, items: list[Item], protection: str, transfer: Transfer) -> Iterator[list[Item]]:
     """Gives the items with the blocks marked that need not be sent. If the `with` block fails, they stay held for a repeat."""
-    if sum(item.size for item in items) < RESUMED_BYTES:
+    if sum(item.size for item in items) < RESUMED_BYTES or _is_limited(session, to):
         yield items
         return
     name = _name_of(items)
@@ -82,6 +82,11 @@ def write_into(session: Session, to: Address, items: Sequence[Item], protection:
             if in_part:
                 raise error from error.__cause__
             raise
+
+
+def _is_limited(session: Session, to: Address) -> bool:
+    """A folder's key may name no block, so the publish would send them all again."""
+    return bool(session.query(to.namespace, "GetNamespace", {"name": to.namespace}).get("limited"))
 
 
 def _is_plain_put(change: Change) -> bool:
