@@ -98,7 +98,7 @@ func (r *resumption) sendAhead(ctx context.Context, to Address, changes []Change
 func (r *resumption) findHolder(ctx context.Context, to Address) error {
 	ref := to.Ref
 	if !to.InTransaction() { // A branch would hold the blocks for as long as it lasts.
-		open, err := r.client.ListTransactions(ctx, to.Namespace)
+		open, err := r.client.transactionsOf(ctx, to.Namespace, r.options.ResumeAs)
 		i := slices.IndexFunc(open, func(t TransactionInfo) bool { return t.Author == r.options.ResumeAs && t.Changes == 0 })
 		if i < 0 {
 			return err

@@ -37,6 +37,8 @@ type Status struct {
 	RequestsPerSecond float64            `json:"requests_per_second"`
 	Hot               []HotNamespace     `json:"hot"`
 	RefusalsPerSecond map[string]float64 `json:"refusals_per_second"`
+	// OpenTransactions has the few namespaces in which the most pile up.
+	OpenTransactions []OpenTransactions `json:"open_transactions"`
 	// Half of the writes that succeeded took at most WriteP50Ms, and 99 in 100 at most WriteP99Ms.
 	WritesPerSecond float64 `json:"writes_per_second"`
 	WriteP50Ms      uint32  `json:"write_p50_ms"`
@@ -93,6 +95,14 @@ type Backlog struct {
 	WithoutBackup uint32 `json:"without_backup"`
 }
 
+// OpenTransactions are those of the access key that holds the most of a namespace's places, or of its staging room.
+type OpenTransactions struct {
+	Namespace   string `json:"namespace"`
+	AccessKey   string `json:"access_key"`
+	Count       int    `json:"count"`
+	StagedBytes uint64 `json:"staged_bytes"`
+}
+
 // HotNamespace is one of the busiest few.
 type HotNamespace struct {
 	Name              string  `json:"name"`
@@ -138,6 +148,9 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 		Problems: convertAll(out.Problems, func(p *varvepb.Problem) Problem { return Problem{p.Code, p.Severity, p.Message, p.Remedy} }),
 		Zones:    convertAll(out.Zones, func(z *varvepb.Zone) Zone { return Zone{z.Name, int(z.Nodes), int(z.Up)} }),
 		Hot:      convertAll(out.Hot, func(h *varvepb.HotNamespace) HotNamespace { return HotNamespace{h.Name, h.RequestsPerSecond} }),
+		OpenTransactions: convertAll(out.OpenTransactions, func(o *varvepb.OpenTransactions) OpenTransactions {
+			return OpenTransactions{o.Namespace, o.AccessKey, int(o.Count), o.StagedBytes}
+		}),
 		Homes: convertAll(out.Homes, func(h *varvepb.Home) Home {
 			return Home{orEmpty(h.Nodes), orEmpty(h.Gateways), int(h.Namespaces), h.Hot, h.Cells}
 		}),

@@ -136,15 +136,29 @@ func (c *Client) listTransactions(ctx context.Context, in *varvepb.ListTransacti
 	if err := names.CheckNamespace(in.Namespace); err != nil {
 		return nil, err
 	}
-	var out varvepb.ListTransactionsResponse
-	if err := c.query(ctx, c.near(in.Namespace), "ListTransactions", in, &out); err != nil {
-		return nil, err
+	list := []TransactionInfo{}
+	for {
+		var out varvepb.ListTransactionsResponse
+		if err := c.query(ctx, c.near(in.Namespace), "ListTransactions", in, &out); err != nil {
+			return nil, err
+		}
+		for _, t := range out.Transactions {
+			list = append(list, decodeTransaction(t))
+		}
+		if out.Next == 0 {
+			return list, nil
+		}
+		in.From = out.Next
 	}
-	list := make([]TransactionInfo, len(out.Transactions))
-	for i, t := range out.Transactions {
-		list[i] = decodeTransaction(t)
+}
+
+// transactionsOf returns some that include all of an author's. A gateway of the release before refuses to pick them out.
+func (c *Client) transactionsOf(ctx context.Context, namespace, author string) ([]TransactionInfo, error) {
+	list, err := c.listTransactions(ctx, &varvepb.ListTransactionsRequest{Namespace: namespace, Author: author})
+	if Code(err) == Invalid {
+		return c.ListTransactions(ctx, namespace)
 	}
-	return list, nil
+	return list, err
 }
 
 // Address returns where a path is read, or a prefix listed, inside the transaction.

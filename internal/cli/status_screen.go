@@ -58,6 +58,11 @@ func drawStatus(status client.Status, width int) string {
 	s.line("backup", "%s", describeBackup(status))
 	s.line("load", "%.0f requests/s%s", status.RequestsPerSecond,
 		prefixed("; hottest: ", listed(status.Hot, func(h client.HotNamespace) string { return fmt.Sprintf("%s %.0f", h.Name, h.RequestsPerSecond) })))
+	if len(status.OpenTransactions) > 0 {
+		s.line("open", "%s", listed(status.OpenTransactions, func(o client.OpenTransactions) string {
+			return fmt.Sprintf("%s: %s%s, with %s staged", o.Namespace, count(o.Count, "transaction"), prefixed(" of the access key ", o.AccessKey), formatBytes(o.StagedBytes))
+		}))
+	}
 	s.line("refused", "%s", cmp.Or(listedByValue(status.RefusalsPerSecond, "%s %.1f/s"), "nothing"))
 	s.line("cluster", "%s%s", status.ClusterID, prefixed("; build ", listedByValue(status.Builds, "%s on %d")))
 	if len(problems) > 0 {

@@ -200,7 +200,7 @@ func (rd *Reader) admitted(flow admission.Flow, ask func() error) error {
 
 // ListTransactions returns those that are open.
 func (rd *Reader) ListTransactions(ctx context.Context, r *varvepb.ListTransactionsRequest) (*varvepb.ListTransactionsResponse, error) {
-	asked := &pb.ListTransactions{Branches: r.Branches, EndedFrom: r.EndedFrom}
+	asked := &pb.ListTransactions{Branches: r.Branches, EndedFrom: r.EndedFrom, From: r.From, Author: r.Author, Ref: r.Ref}
 	answer, err := rd.askByName(ctx, r.Namespace, &pb.Query{Op: &pb.Query_ListTransactions{ListTransactions: asked}})
 	return cmp.Or(answer.GetTransactions(), &varvepb.ListTransactionsResponse{}), err
 }

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
-	"github.com/tidewater-imaging/varve/internal/base/fuzztest"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/leases"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -46,7 +46,7 @@ func compareTotals(t *testing.T, mostBytes uint64) {
 		b.nowMs += dice.Uint64N(50)
 		b.must(b.machine.leases.CheckTotals())
 		rows := b.db.View(b.group)
-		want := leases.Load(rows).Counts()
+		want := leases.Load(rows, b.level).Counts()
 		rows.Close()
 		if got := b.describe(); got.StagedBytes != want.StagedBytes || got.UncappedBytes != want.UncappedBytes || got.Transactions != want.Transactions {
 			t.Fatalf("it is described as %v, want %v", got, want)
@@ -114,14 +114,14 @@ func TestNoWorkGrowsWithTheTransactionsThatAreOpen(t *testing.T) {
 
 func TestALeaderRefusesJustTheBeginningsThatItsLogWould(t *testing.T) {
 	t.Parallel()
-	b := newRig(t)
+	b := newRigAt(t, level.Two) // It has few places. abandoned_test.go fills those of level 3.
 	for refused := false; !refused; {
 		begin := b.beginning("greedy", 0)
-		early := b.machine.Admit(fuzztest.Encode(begin))
+		early := b.admit(begin)
 		if refused = b.apply(begin).Error != nil; refused != errs.Is(early, errs.Overloaded) {
 			t.Fatalf("with %d open the leader says %v", len(b.machine.leases.Open), early)
 		}
 	}
-	b.must(b.machine.Admit(fuzztest.Encode(b.beginning("modest", 0))))
-	b.must(b.machine.Admit(fuzztest.Encode(b.request(three(), put("a", "x")))))
+	b.must(b.admit(b.beginning("modest", 0)))
+	b.must(b.admit(b.request(three(), put("a", "x"))))
 }

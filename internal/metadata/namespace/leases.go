@@ -70,10 +70,8 @@ func (s step) noteQuota(after *varvepb.Settings) {
 	if now == 0 || was != 0 && was <= now {
 		return
 	}
-	for _, id := range s.leases.IDs() {
-		if lease := s.leases.Open[id]; leases.IsShared(lease) && !lease.Upkeep {
-			s.endLease(&pb.EndLease{Lease: id})
-		}
+	for _, id := range s.leases.IDsOf(func(lease *pb.Lease) bool { return leases.IsShared(lease) && !lease.Upkeep }) {
+		s.endLease(&pb.EndLease{Lease: id})
 	}
 }
 

@@ -81,7 +81,8 @@ func SeedAt(batch *tables.Batch, settings *varvepb.Settings, origin, mirrorOf ui
 
 // Open resumes from a namespace's rows.
 func Open(rows *tables.Reader) (*Machine, error) {
-	m := &Machine{header: schema.ReadHeader(rows), leases: leases.Load(rows), stores: blocks.LoadStores(rows), pins: tree.LoadPins(rows), pieceWork: pieceWork}
+	header := schema.ReadHeader(rows)
+	m := &Machine{header: header, leases: leases.Load(rows, header.Level), stores: blocks.LoadStores(rows), pins: tree.LoadPins(rows), pieceWork: pieceWork}
 	if err := level.Check(m.header.Level); err != nil {
 		return nil, err
 	}
@@ -174,7 +175,7 @@ func (m *Machine) AppliedPiece() bool { return m.wasPiece }
 // Finish writes the rows that are kept in memory. Call it before each batch commits.
 func (m *Machine) Finish(batch *tables.Batch) {
 	batch.Put(schema.TableKey(schema.Header), m.header)
-	m.leases.Save(batch)
+	m.leases.Save(batch, m.header.Level)
 	m.leftWeak = blocks.LeftWeak(&batch.Reader, m.header)
 }
 

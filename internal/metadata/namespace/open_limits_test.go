@@ -5,7 +5,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
-	"github.com/tidewater-imaging/varve/internal/base/knownbug"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/leases"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -53,13 +53,13 @@ func TestOneKeyLeavesHoldsAndTransactionsToOthers(t *testing.T) {
 		holder string
 		least  int
 	}{{hold, "greedy", 7000}, {write, "greedy", 12_000}, {hold, "", 8000}} {
-		b := newRig(t)
+		b := newRigAt(t, level.Two) // It has few places. abandoned_test.go fills those of level 3.
 		begin := func(kind pb.Transaction_Kind, holder string) *errs.Error {
 			return b.apply(&pb.Command{Request: b.newID(), Op: &pb.Command_Begin{Begin: &pb.Begin{Kind: kind, Holder: holder, LifeMs: 3600_000}}}).Error
 		}
 		taken := 0
 		for ; begin(c.kind, c.holder) == nil; taken++ {
-			if len(b.machine.leases.Open) > leases.MaxOpenLeases {
+			if len(b.machine.leases.Open) > leases.PlacesBelowLevelThree {
 				t.Fatal("transactions have no bound")
 			}
 		}
@@ -74,20 +74,6 @@ func TestOneKeyLeavesHoldsAndTransactionsToOthers(t *testing.T) {
 		b.wantCode(begin(write, "writer"), "")
 		b.wantVersion(b.commit(put("a", "x")), 1)
 	}
-}
-
-// workloads/hot.json abandons 52 transactions a second, and a gateway gives each an hour unless it is told otherwise.
-func TestAJobThatAbandonsTransactionsCanGoOnBeginningThem(t *testing.T) {
-	const abandonedPerSecond, seconds, usualLifeMs = 52, 300, 3600_000
-	b := newRig(t)
-	var refusal *errs.Error
-	for begun := 0; begun < abandonedPerSecond*seconds && refusal == nil; begun++ {
-		b.nowMs += 1000 / abandonedPerSecond
-		begin := &pb.Begin{Kind: pb.Transaction_KIND_LONG, Holder: "job", LifeMs: usualLifeMs}
-		refusal = b.apply(&pb.Command{Request: b.newID(), Op: &pb.Command_Begin{Begin: begin}}).Error
-	}
-	b.wantVersion(b.commit(put("a", "x")), 1)
-	knownbug.Expect(t, "abandoned-transactions-stop-the-hot-job", refusal.GetCode() == errs.Overloaded, "within five minutes the job's access key has no place left")
 }
 
 func TestOneKeysStagingLeavesRoomForSmallWrites(t *testing.T) {

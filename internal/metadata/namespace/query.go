@@ -96,7 +96,7 @@ func (q query) run(asked *pb.Query) error {
 	case *pb.Query_ListObjects:
 		q.answer.Objects, err = watchedListObjects(q.watch, t, op.ListObjects)
 	case *pb.Query_ListUploads:
-		q.answer.Objects = listUploads(q.rows, asked.Ref, op.ListUploads)
+		q.answer.Objects = listUploads(q.rows, q.header, asked.Ref, op.ListUploads)
 	case *pb.Query_FindCall:
 		q.answer.Call = requests.FindCall(q.rows, q.header, op.FindCall)
 	case *pb.Query_CheckDate:
@@ -318,7 +318,7 @@ func listFiles(t tree.Tree, q *pb.List) (*varvepb.ListResponse, error) {
 func (q query) describe() *varvepb.Namespace {
 	h, open := q.header, q.header.Open
 	if open == nil {
-		open = leases.Load(q.rows).Counts()
+		open = leases.Load(q.rows, h.Level).Counts()
 	}
 	return &varvepb.Namespace{
 		Head: h.Head, Oldest: h.Oldest, Settings: h.Settings, LoggedMs: q.loggedMs, Files: h.Files, Bytes: h.Bytes,
@@ -326,20 +326,4 @@ func (q query) describe() *varvepb.Namespace {
 		Snapshots: h.Snapshots, StagedBytes: open.StagedBytes, Transactions: open.Transactions, Branches: open.Branches, Recoveries: schema.RecoveriesOf(h),
 		UncappedBytes: open.UncappedBytes, Origin: new(h.Origin), Mirror: h.Mirror,
 	}
-}
-
-func (q query) listTransactions(asked *pb.ListTransactions) *varvepb.ListTransactionsResponse {
-	if asked.GetBranches() && asked.EndedFrom != nil {
-		return &varvepb.ListTransactionsResponse{Ended: q.listEnded(*asked.EndedFrom)}
-	}
-	return &varvepb.ListTransactionsResponse{Transactions: q.transactions(asked.GetBranches())}
-}
-
-func (q query) transactions(branches bool) (list []*varvepb.Transaction) {
-	for _, lease := range leases.ReadOpen(q.rows) {
-		if t := lease.Transaction; t != nil && t.Branch == branches {
-			list = append(list, DescribeTransaction(lease, q.loggedMs))
-		}
-	}
-	return list
 }

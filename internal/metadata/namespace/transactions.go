@@ -61,7 +61,7 @@ func numberOfRef(h *pb.Header, ref string) uint64 {
 
 func (s step) begin(begin *pb.Begin) *pb.Result {
 	readOnly := begin.GetKind() == pb.Transaction_KIND_READ_ONLY
-	if err := s.leases.MayBegin(begin.GetHolder(), readOnly, s.Header.Level); err != nil {
+	if err := s.leases.MayBegin(begin.GetHolder(), readOnly, s.Header.Level, s.Header.LoggedMs); err != nil {
 		return apply.Failed(err)
 	}
 	switch {

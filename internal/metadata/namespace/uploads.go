@@ -167,12 +167,12 @@ func (q query) locatePart(ref string, asked *pb.Locate) error {
 	return err
 }
 
-func listUploads(rows *tables.Reader, into string, asked *pb.ListUploads) *pb.Listing {
+func listUploads(rows *tables.Reader, h *pb.Header, into string, asked *pb.ListUploads) *pb.Listing {
 	page := &pb.Listing{}
-	for _, lease := range leases.ReadOpen(rows) {
+	for lease := range leases.ReadKind(rows, h.Level, leases.OfUploads, 0) {
 		t := lease.Transaction
 		u := t.GetUpload()
-		if u == nil || u.Transaction != into || !strings.HasPrefix(u.Path, asked.GetPrefix()) {
+		if u.Transaction != into || !strings.HasPrefix(u.Path, asked.GetPrefix()) {
 			continue
 		}
 		if u.Path > asked.GetAfter() || u.Path == asked.GetAfter() && asked.GetAfterRef() != "" && t.Ref > asked.AfterRef {

@@ -15,6 +15,7 @@ const (
 	tableChanges             = 'C' // lease, folder or path, NUL, entry, place
 	tableDeletions           = 'D' // version; a tombstone's path, or the key of a row of forgotten deletions
 	tablePreviousCopies      = 'F' // entry; or the ID in some shards' names, entry
+	tableLeaseIndex          = 'I' // kind, for an author a hash, lease
 	tableLayouts             = 'L' // varints: scheme; for each disk in order, its node and twice its incarnation, plus 1 if faulty
 	tableMembers             = 'M' // the same, lane, pack
 	tablePlaces              = 'P'
@@ -81,7 +82,7 @@ func keyBytes(table byte) (least, most int) {
 		return 2, math.MaxInt
 	case tableIntents, tableClaims, tableChanges, tableOutcomes, tableSlow, tableKeyAges, tableCalls:
 		return afterNumber, math.MaxInt
-	case tableVersions, tableTraces, tableKept, tableDeletions:
+	case tableVersions, tableTraces, tableKept, tableDeletions, tableLeaseIndex:
 		return afterNumber + 1, math.MaxInt
 	case tableDeadFiles:
 		return leastDeadKeyBytes, math.MaxInt

@@ -36,6 +36,7 @@ const (
 	bookContents
 	bookSlices
 	bookPrevious
+	bookLeaseIndex
 )
 
 // sides names what is added to a book, and what is taken from it.
@@ -61,6 +62,7 @@ func (b book) sides() (plus, minus string) {
 		bookContents:            {"rows", "lists of its contents"},
 		bookSlices:              {"bytes of blocks that lead through its slices", "counted in its row"},
 		bookPrevious:            {"entries that keep it as a previous copy", "counted in its row"},
+		bookLeaseIndex:          {"open leases", "entries in the index of leases"},
 	}[b]
 	return sides[0], sides[1]
 }

@@ -109,6 +109,8 @@ func (p *pass) row(key []byte, cursor *tables.Cursor) {
 		p.snapshot(decode[pb.Snapshot](cursor))
 	case tablePins:
 		p.pin(key, decode[pb.Pin](cursor))
+	case tableLeaseIndex:
+		p.take(bookLeaseIndex, key, 1)
 	case tableKept:
 		p.kept(key, decode[pb.Changed](cursor))
 	case tableDeletions:

@@ -2,8 +2,11 @@ package audit
 
 import (
 	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
 	"math"
 
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
@@ -12,6 +15,9 @@ func (p *pass) lease(key []byte, cursor *tables.Cursor) {
 	lease := decode[pb.Lease](cursor)
 	if lease.Id != numberAt(key, 0) || lease.Id > p.header.Applied || lease.PublishedBytes > lease.BudgetBytes {
 		p.fault("%s is not as an entry can have left it", describe(key))
+	}
+	if p.header.Level >= level.Three {
+		p.add(bookLeaseIndex, leaseIndexKey(lease), 1)
 	}
 	t := lease.Transaction
 	if t == nil {
@@ -38,6 +44,21 @@ func (p *pass) lease(key []byte, cursor *tables.Cursor) {
 	if t.Commit != nil {
 		p.add(bookCommitting, key, 1)
 	}
+}
+
+func leaseIndexKey(lease *pb.Lease) []byte {
+	t := lease.Transaction
+	author := sha256.Sum256([]byte(t.GetAuthor()))
+	kind := "a" + string(author[:8])
+	switch {
+	case t == nil:
+		kind = "w"
+	case t.Upload != nil:
+		kind = "u"
+	case t.Branch:
+		kind = "b"
+	}
+	return binary.BigEndian.AppendUint64(inTable(tableLeaseIndex, []byte(kind)), lease.Id)
 }
 
 func (p *pass) outcome(key []byte, outcome *pb.TransactionOutcome) {

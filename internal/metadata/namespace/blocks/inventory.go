@@ -31,10 +31,9 @@ const (
 // receipt from before it can enter for as long as a lease from before it is open.
 func TakeInventory(rows *tables.Reader, q *pb.TakeInventory) *pb.Inventories {
 	stores, oldestLease := LoadStores(rows), uint64(schema.Never)
-	for _, lease := range leases.ReadOpen(rows) {
-		if lease.Transaction == nil {
-			oldestLease = min(oldestLease, lease.Id)
-		}
+	for lease := range leases.ReadKind(rows, schema.ReadHeader(rows).Level, leases.OfWriters, 0) {
+		oldestLease = lease.Id
+		break
 	}
 	page, inventories := &pb.Inventories{}, map[uint32]*pb.Inventory{}
 	for _, node := range slices.Sorted(maps.Keys(stores.ByNode)) {

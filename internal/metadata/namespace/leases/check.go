@@ -34,7 +34,8 @@ func (l *Table) CheckTotals() error {
 		for holder, a := range t.activity {
 			active[holder] = fmt.Sprint(a.bytes, slices.Collect(a.latestFirst.All()))
 		}
-		return fmt.Sprint(len(t.counted), t.holds, t.Writers, t.Branches, t.upkeep, t.uncapped, active, t.uploading, len(t.byHolder), slices.Collect(t.byDue.All()))
+		return fmt.Sprint(len(t.counted), t.holds, t.Writers, t.Branches, t.upkeep, t.uncapped, active, t.uploading, len(t.byHolder), slices.Collect(t.byDue.All()),
+			slices.Collect(t.held.byCount.All()), slices.Collect(t.held.byBytes.All()))
 	}
 	if l.DueMs() != dueMs || sums(l.totals) != sums(anew) {
 		return fmt.Errorf("the totals are %s and due at %d, want %s and %d", sums(l.totals), l.DueMs(), sums(anew), dueMs)

@@ -13,6 +13,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-imaging/varve/internal/base/prefetch"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
@@ -25,6 +26,9 @@ type Table struct {
 	Open map[uint64]*pb.Lease
 	// changed are those whose rows are yet to be saved.
 	changed map[uint64]struct{}
+	// unindexed are those whose rows in the index are yet to be saved, if the namespace has an index.
+	unindexed map[uint64]indexChange
+	indexed   bool
 	// lastSpent is the lease that the next pack is likeliest to have. It is only fetched ahead.
 	lastSpent *pb.Lease
 	*totals
@@ -40,9 +44,10 @@ type Step struct {
 func (l *Table) In(entry *apply.Context) Step { return Step{Context: entry, leases: l} }
 
 // Load resumes from the rows.
-func Load(rows *tables.Reader) Table {
+func Load(rows *tables.Reader, atLevel uint32) Table {
 	open := ReadOpen(rows)
 	l := Table{Open: map[uint64]*pb.Lease{}, changed: map[uint64]struct{}{}, totals: totalsOf(open)}
+	l.unindexed, l.indexed = map[uint64]indexChange{}, atLevel >= level.Three
 	for _, lease := range open {
 		l.Open[lease.Id] = lease
 	}
@@ -50,20 +55,11 @@ func Load(rows *tables.Reader) Table {
 }
 
 // ReadOpen reads the leases that have not ended.
-func ReadOpen(rows *tables.Reader) []*pb.Lease {
-	var open []*pb.Lease
-	cursor := rows.ScanPrefix(schema.TableKey(schema.Leases))
-	defer cursor.Close()
-	for ; cursor.Valid(); cursor.Next() {
-		lease := &pb.Lease{}
-		cursor.Read(lease)
-		open = append(open, lease)
-	}
-	return open
-}
+func ReadOpen(rows *tables.Reader) []*pb.Lease { return slices.Collect(ReadFrom(rows, 0)) }
 
 // Save writes the rows of the leases that have changed.
-func (l *Table) Save(batch *tables.Batch) {
+func (l *Table) Save(batch *tables.Batch, atLevel uint32) {
+	l.saveIndex(batch, atLevel)
 	for id := range l.changed {
 		if lease := l.Open[id]; lease != nil {
 			batch.Put(schema.NumberKey(schema.Leases, id), lease)
@@ -77,6 +73,9 @@ func (l *Table) Save(batch *tables.Batch) {
 // Renew must follow every change to a lease, or its row and the totals would miss that. It also opens a new one.
 func (l *Table) Renew(lease *pb.Lease, nowMs uint64) {
 	lease.RenewedMs = nowMs
+	if lease.Renewals == 0 {
+		l.noteIndexed(lease, true)
+	}
 	lease.Renewals++
 	l.Open[lease.Id] = lease
 	l.changed[lease.Id] = struct{}{}
@@ -96,6 +95,9 @@ func (l *Table) Spend(id, bytes, nowMs uint64) {
 
 // End has the lease's row deleted by the next Save.
 func (l *Table) End(id uint64) {
+	if lease := l.Open[id]; lease != nil {
+		l.noteIndexed(lease, false)
+	}
 	delete(l.Open, id)
 	l.changed[id] = struct{}{}
 	l.update(id, nil)
@@ -103,6 +105,17 @@ func (l *Table) End(id uint64) {
 
 // IDs returns those of the open leases in order, which the map does not keep.
 func (l *Table) IDs() []uint64 { return slices.Sorted(maps.Keys(l.Open)) }
+
+// IDsOf is IDs for some of them.
+func (l *Table) IDsOf(chosen func(*pb.Lease) bool) (ids []uint64) {
+	for id, lease := range l.Open {
+		if chosen(lease) {
+			ids = append(ids, id)
+		}
+	}
+	slices.Sort(ids)
+	return ids
+}
 
 // IsUnsaved reports whether a lease has been opened, changed or ended since the last Save.
 func (l *Table) IsUnsaved(id uint64) bool {

@@ -16,7 +16,7 @@ func (s Step) Reserve(r *pb.Reserve, payerFor func(ref string) uint64) *pb.Resul
 	case r.GetLease() != 0 && (lease == nil || lease.Transaction != nil):
 		return apply.Failed(errs.New(errs.Unavailable, "the upload's lease has ended; nothing was applied"))
 	case lease == nil && len(s.leases.Open) >= s.leases.mostOpen(s.Header.Level):
-		return apply.Failed(errTooManyLeases())
+		return apply.Failed(errTooManyLeases(s.Header.Level))
 	case lease == nil:
 		lease = &pb.Lease{Id: s.Index, LifeMs: r.GetLifeMs(), Upkeep: r.GetUpkeep(), Own: r.GetOwn(), ForTransaction: payerFor(r.GetTransaction())}
 		lease.Holder = r.GetHolder()

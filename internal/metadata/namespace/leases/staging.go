@@ -52,7 +52,7 @@ func (s Step) grant(lease *pb.Lease, r *pb.Reserve) (budgetBytes, freeBytes uint
 	}
 	uncapped, roomForSpare, err := s.findRoom(lease, r, extra)
 	if err != nil {
-		return 0, 0, err
+		return 0, 0, s.foreseeRoom(err, lease, extra)
 	}
 	budgetBytes = max(lease.BudgetBytes, r.GetNeedBytes()+min(r.GetSpareBytes(), roomForSpare, mostSpare))
 	if r.GetShrink() {

@@ -8,6 +8,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/sets"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
 // totals are all that an entry or a leader needs to know of the open leases as a whole. They are kept up as each lease changes, so
@@ -30,6 +31,7 @@ type totals struct {
 	written, writtenOrReserved sets.Ordered
 	byHolder                   map[string]*holderTotals
 	activity                   activities
+	held                       holdings
 }
 
 // counted is what can change of a lease, as the totals have it.
@@ -60,6 +62,7 @@ func totalsOf(open []*pb.Lease) *totals {
 	t := &totals{
 		counted: map[uint64]counted{}, uploading: map[uint64]uint64{}, parts: map[uint64]uint64{},
 		byHolder: map[string]*holderTotals{}, activity: activities{}, UploadsInto: map[string]map[uint64]bool{},
+		held: holdings{byID: map[uint64]*varvepb.OpenTransactions{}},
 	}
 	for _, lease := range open {
 		t.recount(lease.Id, lease)
@@ -122,6 +125,7 @@ func (t *totals) add(c counted, in bool) {
 		return
 	}
 	one, lease, txn := signOf(in), c.lease, c.lease.Transaction
+	t.held.add(c, in)
 	room := &t.jobs
 	if lease.Upkeep {
 		room = &t.upkeep
@@ -259,5 +263,8 @@ func (s Step) CountOpen() {
 		s.leases.countInto(s.Header.Open)
 	} else if s.Header.Level >= level.One {
 		s.Header.Open = s.leases.Counts()
+	}
+	if s.Header.Level >= level.Three {
+		s.Header.Open.LargestHolder = s.largestHolder(s.Header.Open.LargestHolder)
 	}
 }

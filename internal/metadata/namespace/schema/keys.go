@@ -44,6 +44,7 @@ const (
 
 	// Leases and transactions.
 	Leases              = 'l' // ID → Lease
+	LeaseIndex          = 'I' // kind, for an author a hash of that in 8 bytes, ID → Mark, for each lease from level 3 on (../leases/index.go)
 	TransactionOutcomes = 't' // ref → TransactionOutcome
 	Intents             = 'i' // lease, path → Intent
 	Claims              = 'j' // lease, folder or path → Mark: the transaction rests on what its base has there
