@@ -267,7 +267,11 @@ func (s *Server) propose(c call) {
 		return
 	}
 	// A replica that does not lead must say who does, whatever its own disk and rows have.
-	if err := cmp.Or(s.admitToRoom(c.Group, c.Body), r.machine.Admit(c.Body)); err != nil {
+	next := func() (uint32, uint64) {
+		now := r.now()
+		return max(now.Level, s.maps.Map().ClusterLevel()), now.LoggedMs
+	}
+	if err := cmp.Or(s.admitToRoom(c.Group, c.Body), r.machine.Admit(c.Body, next)); err != nil {
 		if status, _ := s.host.Status(c.Group); status.Leader == status.Self {
 			c.refuse(err)
 			return
