@@ -18,7 +18,7 @@ from ._session import Session
 from ._sources import Item
 from .address import Address
 from .changes import Change, Put
-from .errors import Full, NotFound, Unavailable, Unknown, VarveError
+from .errors import Full, Invalid, NotFound, Unavailable, Unknown, VarveError
 from .transfers import SHARE_BYTES, Transfer, split
 
 #: The least that is worth hashing first, and the extra requests.
@@ -100,7 +100,11 @@ def _name_of(items: Sequence[Item]) -> str:
 
 
 def _earlier_holder(session: Session, to: Address, name: str) -> Lease | None:
-    for listed in session.ask(to, "ListTransactions", {})["transactions"]:
+    try:
+        page = session.ask(to, "ListTransactions", {"author": name})
+    except Invalid:  # A gateway of the release before cannot pick them out.
+        page = session.ask(to, "ListTransactions", {})
+    for listed in page["transactions"]:
         if listed["author"] == name and not int(listed["changes"]):
             return Lease(session, Address(to.namespace, listed["ref"]))
     return None
