@@ -58,7 +58,7 @@ func (a *app) serveCommand() *cobra.Command {
 	// every meta node of a cluster that has under three, and take it away to grow.
 	flags.BoolVar(&config.SingleVoter, "single-voter", false, "for a cluster of one or two meta nodes: keep the metadata on one voter, which serves alone after a restart")
 	flags.DurationVar(&config.DownAfter, "down-after", 0, "how long a node may be silent before it is marked down (default 10s)")
-	flags.DurationVar(&config.Beat, "beat", 0, "how long a busy gateway gathers small commits, at least; give every node the same (default 8ms, or 12ms on one core)")
+	flags.DurationVar(&config.Beat, "beat", 0, "how long a gateway gathers small commits at a high rate, less with cores to spare and more under overload; give every node the same (default 8ms, or 12ms on one core)")
 	flags.DurationVar(&config.QueueDelay, "queue-delay", 0, "the mean delay at which an overloaded namespace's commits are held; that begins once it has stood at four times this (default 30ms)")
 	flags.DurationVar(&config.LeaseLife, "lease-life", 0, "how long a lease lasts without renewal (default 1m)")
 	flags.DurationVar(&config.TransactionLife, "txn-ttl", 0, "how long a transaction may idle, unless it is begun with --ttl (default 1h)")

@@ -90,6 +90,7 @@ func newFront(newcomer *membership.Newcomer, config Config) *front {
 		ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
 		ErrorLog: slog.NewLogLogger(config.Log.Handler(), slog.LevelWarn),
 	}, "/v1/")
+	f.server.Strain = f.strain
 	if config.port != nil {
 		config.port.PaceWhile(f.server.Busy)
 	}
@@ -276,4 +277,11 @@ func (f *front) recoverRoot(w http.ResponseWriter, r *http.Request, running *run
 func fromLoopback(r *http.Request) bool {
 	caller, err := netip.ParseAddrPort(r.RemoteAddr)
 	return err == nil && caller.Addr().IsLoopback()
+}
+
+func (f *front) strain() float64 {
+	if r := f.running.Load(); r != nil {
+		return r.parts.Net.Strain()
+	}
+	return 0
 }

@@ -318,7 +318,7 @@ func (n *node) openParts(identity *membershippb.Identity) (membership.Parts, err
 	}
 	parts.Net = transport.New(transport.Config{
 		ClusterID: identity.ClusterId, Self: cluster.Peer(identity.Node), Address: parts.Addresses.Lookup, Dial: n.Dial, Log: n.Log,
-		Screen: parts.Screen, Broken: suspect, Silent: suspect,
+		Screen: parts.Screen, Broken: suspect, Silent: suspect, Strain: n.strainGauge(),
 	})
 	// The Net closes before the meta role, so that no handler runs on what has been closed.
 	defer n.onClose(func() error { parts.Net.Close(); return nil })

@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"github.com/tidewater-imaging/varve/internal/base/heap"
+	"github.com/tidewater-imaging/varve/internal/base/machine"
 	"github.com/tidewater-imaging/varve/internal/base/pulse"
 )
 
@@ -43,4 +44,12 @@ func (n *node) tuneRuntime() {
 	if os.Getenv("GOGC") == "" {
 		collecting.Do(func() { go heap.Collect(context.Background(), n.memoryLimitBytes()/garbageShare, ballastBytes) })
 	}
+}
+
+// strainGauge is nil for a node that shares its process, whose use of the cores says nothing of it.
+func (n *node) strainGauge() func() float64 {
+	if n.SharesProcess {
+		return nil
+	}
+	return new(machine.Strain).Measure
 }

@@ -9,7 +9,8 @@ import (
 
 // A write costs its two ends as much as a hundred frames do. So on a busy node the frames of the Calls lane wait for the node's
 // next beat, and then leave in one write for each link. A beat lasts as long as the node's open calls would take if each
-// were written alone, so waiting never limits a caller more than the writes would. Only time depends on this (journal 142).
+// were written alone, so waiting never limits a caller more than the writes would. But distance keeps calls open too, so all of
+// that is scaled by the node's strain: with cores to spare, nothing waits. Only time depends on this (journals 142 and 380).
 const (
 	// freeCalls may be open with no beat at all. That is more than one publish or read makes.
 	freeCalls   = 16
@@ -17,6 +18,8 @@ const (
 	longestBeat = 4 * time.Millisecond
 	// companyWait is the least that an answer may wait for those to the calls that came with its own.
 	companyWait = 2 * time.Millisecond
+	// Strain is kept in so many steps.
+	fullStrain = 8
 )
 
 // haste says what a frame may wait for.
@@ -25,7 +28,7 @@ type haste uint8
 const (
 	atOnce      haste = iota
 	onBeat            // if the node is busy
-	withCompany       // also if it is not
+	withCompany       // also if it has few calls open
 )
 
 // beat says when the outboxes of a Net write.
@@ -34,6 +37,8 @@ type beat struct {
 	// open counts the unanswered calls of the Calls lane, to this node and from it.
 	open  atomic.Int64
 	corks atomic.Int32 // it changes only under mu
+	// ease is fullStrain less the strain, so that a node which cannot measure that counts as short of cores.
+	ease atomic.Int64
 
 	mu sync.Mutex
 	// corked outboxes write at the end of a Together, and waiting ones when the timer fires.
@@ -43,7 +48,20 @@ type beat struct {
 }
 
 func (b *beat) length() time.Duration {
-	return min(time.Duration(b.open.Load()-freeCalls)*beatPerCall, longestBeat)
+	return b.scaled(min(time.Duration(b.open.Load()-freeCalls)*beatPerCall, longestBeat))
+}
+
+func (b *beat) scaled(wait time.Duration) time.Duration {
+	return wait * time.Duration(fullStrain-b.ease.Load()) / fullStrain
+}
+
+// Strain is 0 while the node has cores to spare, and rises to 1 as they run short. It is 1 without a Config.Strain.
+func (n *Net) Strain() float64 { return float64(fullStrain-n.beat.ease.Load()) / fullStrain }
+
+func (n *Net) measureStrain() {
+	if n.config.Strain != nil {
+		n.beat.ease.Store(fullStrain - int64(n.config.Strain()*fullStrain))
+	}
 }
 
 // schedule is called when an outbox has a new frame, under its lock. It reports whether the caller is to flush it.
@@ -56,9 +74,9 @@ func (b *beat) schedule(o *outbox, when haste) (now bool) {
 	switch {
 	case b.corks.Load() > 0:
 		o.due, b.corked = true, append(b.corked, o)
-	case when == withCompany || when == onBeat && b.running && b.length() > 0:
+	case when == withCompany && b.scaled(companyWait) > 0 || when == onBeat && b.running && b.length() > 0:
 		if !b.running {
-			b.begin(max(b.length(), companyWait))
+			b.begin(max(b.length(), b.scaled(companyWait), time.Microsecond))
 		}
 		if !o.waiting.Swap(true) {
 			b.waiting = append(b.waiting, o)

@@ -177,3 +177,16 @@ func TestStreamsShareTheirContextsPaceWhileItIsNeeded(t *testing.T) {
 		}
 	})
 }
+
+func TestWithCoresToSpareNoCallWaitsHoweverManyAreOpen(t *testing.T) {
+	withPair(t, func(t *testing.T, p *pair) {
+		p.caller.beat.ease.Store(fullStrain)
+		p.server.beat.ease.Store(fullStrain)
+		defer p.holdOpen(busyCalls)()
+		for range 3 {
+			if took := <-p.timeOfCall(kindEcho, Raw("read")); took != 0 {
+				t.Errorf("a call took %v", took)
+			}
+		}
+	})
+}

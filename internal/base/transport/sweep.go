@@ -41,6 +41,7 @@ func (n *Net) sweepUntilClosed() {
 		case <-ticker.C:
 			n.sweep(&all)
 			n.warm(&w)
+			n.measureStrain()
 		}
 	}
 }

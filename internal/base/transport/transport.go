@@ -112,6 +112,8 @@ type Config struct {
 	Broken func(node uint32)
 	// Silent, if set, hears that a call has timed out with nothing heard from the node. It must not block either.
 	Silent func(node uint32)
+	// Strain, if set, is asked a few times a second what Net.Strain is to say.
+	Strain func() float64
 	Log    *slog.Logger
 }
 

@@ -25,6 +25,9 @@ const stopPoll = 5 * time.Millisecond
 
 // Server is an http.Server with the lean path in front.
 type Server struct {
+	// Strain may be set before Serve. It is transport.Net.Strain, which counts as 1 without it.
+	Strain func() float64
+
 	full    *http.Server
 	handler http.Handler
 	// connContext is the one that full came with.
@@ -49,6 +52,7 @@ type Server struct {
 // Nothing may use a request's or a reply's Header once the handler has returned. The strings in them stay valid.
 func New(full *http.Server, prefix string) *Server {
 	s := &Server{full: full, handler: full.Handler, connContext: full.ConnContext, prefix: prefix, returns: newReturns(), conns: map[*conn]struct{}{}}
+	s.Strain = func() float64 { return 1 }
 	s.started, s.exchanges.New = time.Now(), func() any { return newExchange() }
 	s.headers.New = func() any { return http.Header{} }
 	full.Handler = http.HandlerFunc(s.serveFully)

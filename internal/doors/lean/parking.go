@@ -14,6 +14,8 @@ const (
 	leisurelyLead = 4
 	// With fewer connections than these there is little to gather.
 	crowd = 32
+	// The poller costs a request a millisecond, so it takes connections only from this strain on, and keeps them while there is any.
+	parkingStrain = 0.5
 )
 
 // pace follows how often a connection is used.
@@ -35,9 +37,9 @@ func (p *pace) note(now time.Duration) {
 func (c *conn) settle() {
 	switch {
 	case c.socket == nil:
-	case c.pace.lead == 0:
+	case c.pace.lead == 0 || c.server.Strain() == 0:
 		c.socket.Unpark()
-	case c.pace.lead >= leisurelyLead && c.server.crowded.Load():
+	case c.pace.lead >= leisurelyLead && c.server.crowded.Load() && c.server.Strain() >= parkingStrain:
 		c.socket.Park(&c.server.poller)
 	}
 }

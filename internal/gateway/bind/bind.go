@@ -37,6 +37,7 @@ type Namespaces struct {
 // New finds namespaces by a node's map, and has `count` count their requests. What it holds outlives the node by holdLife.
 func New(maps *cluster.Cache, meta *route.Client, holdLife time.Duration, count func(namespace uint64)) *Namespaces {
 	n := &Namespaces{maps: maps, meta: meta, count: count, holdLife: holdLife}
+	n.shared.strain = meta.Strain
 	n.shared.sendHeld = func() { meta.Together(func() { n.SendQueries(0) }) }
 	return n
 }

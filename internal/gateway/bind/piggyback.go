@@ -74,7 +74,7 @@ func (n *Namespaces) takeHeld(next time.Duration) (held []*sharedQuery) {
 	defer s.mu.Unlock()
 	held, s.waiting, s.expected = s.waiting, make([]*sharedQuery, 0, 2*len(s.waiting)), next > 0
 	for _, q := range held {
-		q.left = true
+		q.leave()
 	}
 	if s.overdue != nil {
 		s.overdue.Stop()

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tidewater-imaging/varve/internal/base/beat"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/internal/metadata/route"
@@ -16,7 +17,7 @@ import (
 // A query costs its group a round of messages, however many files it finds. So the reads that come while one is out share the next.
 // None joins a query that has left, and so each is answered by a round that began after it came (journal 159).
 const (
-	// longestGathering is how long a query waits for the one before it.
+	// longestGathering bounds how long a query waits for the one before it. It waits only while reads are many, or queue (journal 380).
 	longestGathering = 4 * time.Millisecond
 	maxSharers       = 512
 	// apartFor is how long a namespace's reads share nothing once a shared query has failed. Its replicas may disagree about
@@ -37,6 +38,9 @@ type sharedQuery struct {
 	sharers int
 	left    bool
 	done    chan struct{}
+	// gathering is how long it may wait for the one ahead.
+	gathering time.Duration
+	leftAt    time.Time
 	// held is set if it waits for the gateway's next batch of commits.
 	held *heldQuery
 
@@ -47,11 +51,16 @@ type sharedQuery struct {
 }
 
 type sharedQueries struct {
+	// strain is that of the node, or nil for none.
+	strain func() float64
+
 	mu         sync.Mutex
 	last       map[topic]*sharedQuery
 	apartUntil map[uint64]time.Time
 	// reads counts the sharers of the queries that have not ended.
-	reads int
+	reads    int
+	arrivals beat.Rate
+	rounds   beat.Queue
 	piggyback
 }
 
@@ -93,7 +102,8 @@ func (n *Namespaces) Locate(ctx context.Context, ns *clusterpb.Namespace, ref st
 func (s *sharedQueries) ask(ctx context.Context, t topic, file *pb.Locate, run func(context.Context, *sharedQuery)) (q *sharedQuery, place int, err error) {
 	q, place, first, ahead := s.join(t, file)
 	if first {
-		if s.gather(q, ahead); q.sharers == 1 {
+		s.gather(q, ahead)
+		if q.sharers == 1 {
 			run(ctx, q)
 		} else {
 			run(context.Background(), q) // Neither the leaving nor the rights of one caller may count for the others.
@@ -114,17 +124,10 @@ func (s *sharedQueries) join(t topic, file *pb.Locate) (q *sharedQuery, place in
 	if s.last == nil {
 		s.last, s.apartUntil = map[topic]*sharedQuery{}, map[uint64]time.Time{}
 	}
-	if q = s.last[t]; q == nil || q.left || q.sharers == maxSharers {
-		if ahead, q = q, (&sharedQuery{done: make(chan struct{})}); s.isApart(t.namespace.GetId()) {
-			ahead = nil
-		} else if t.piggybacks {
-			if !s.expected && s.reads >= crowdedReads && len(s.last) >= crowdedTopics {
-				s.expectBeat()
-			}
-			s.hold(t, q)
-		}
-		q.left = ahead == nil && q.held == nil
-		s.last[t] = q
+	s.arrivals.Note(time.Now())
+	q = s.last[t]
+	if q == nil || q.left || q.sharers == maxSharers {
+		q, ahead = s.open(t)
 	}
 	if place = len(q.files); file != nil {
 		q.files = append(q.files, file)
@@ -132,6 +135,38 @@ func (s *sharedQueries) join(t topic, file *pb.Locate) (q *sharedQuery, place in
 	q.sharers, s.reads = q.sharers+1, s.reads+1
 	return q, place, q.sharers == 1, ahead
 }
+
+// open begins a topic's next query, and returns the one that it is to wait for, if any.
+func (s *sharedQueries) open(t topic) (q, ahead *sharedQuery) {
+	q = &sharedQuery{done: make(chan struct{}), gathering: s.beatLength()}
+	apart := s.isApart(t.namespace.GetId())
+	if !apart && q.gathering > 0 {
+		ahead = s.last[t]
+	}
+	if !apart && t.piggybacks {
+		crowded := s.reads >= crowdedReads && len(s.last) >= crowdedTopics && q.gathering >= readBeat
+		if crowded && !s.expected {
+			s.expectBeat()
+		}
+		s.hold(t, q)
+	}
+	if ahead == nil && q.held == nil {
+		q.leave()
+	}
+	s.last[t] = q
+	return q, ahead
+}
+
+func (s *sharedQueries) beatLength() time.Duration {
+	now := time.Now()
+	load := beat.Load{PerSecond: s.arrivals.PerSecond(now), UnderWay: s.reads + 1, Queue: s.rounds.Delay(now)}
+	if s.strain != nil {
+		load.Strain = s.strain()
+	}
+	return min(beat.Length(longestGathering, load), longestGathering)
+}
+
+func (q *sharedQuery) leave() { q.left, q.leftAt = true, time.Now() }
 
 func (s *sharedQueries) isApart(namespace uint64) bool {
 	until, listed := s.apartUntil[namespace]
@@ -153,12 +188,12 @@ func (s *sharedQueries) gather(q, ahead *sharedQuery) {
 	default:
 		select {
 		case <-ahead.done:
-		case <-time.After(longestGathering):
+		case <-time.After(q.gathering):
 		}
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	q.left = true
+	q.leave()
 }
 
 func (s *sharedQueries) end(t topic, q *sharedQuery) {
@@ -167,6 +202,10 @@ func (s *sharedQueries) end(t topic, q *sharedQuery) {
 	defer s.mu.Unlock()
 	if s.reads -= q.sharers; s.last[t] == q {
 		delete(s.last, t)
+	}
+	if q.err == nil && names.IsMoving(t.ref) { // Other refs take a shorter way.
+		now := time.Now()
+		s.rounds.Note(now, now.Sub(q.leftAt))
 	}
 	if len(q.files) > 1 && errs.Is(q.err, errs.Unavailable) {
 		s.apartUntil[t.namespace.GetId()] = time.Now().Add(apartFor)

@@ -16,6 +16,8 @@ import (
 
 const queryTime = 10 * time.Millisecond
 
+func shortOfCores() float64 { return 1 }
+
 // readAll starts a read every 100 µs, each with a file of its own.
 func readAll(count int, read func(file *pb.Locate)) {
 	var readers sync.WaitGroup
@@ -28,7 +30,7 @@ func readAll(count int, read func(file *pb.Locate)) {
 
 func TestReadsShareOnlyAQueryThatLeavesAfterTheyCame(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var s sharedQueries
+		s := sharedQueries{strain: shortOfCores}
 		var sent atomic.Uint64
 		readAll(1000, func(file *pb.Locate) {
 			before, came := sent.Load(), time.Now()
@@ -48,7 +50,7 @@ func TestReadsShareOnlyAQueryThatLeavesAfterTheyCame(t *testing.T) {
 
 func TestASharerThatLeavesOrLosesItsRightsDoesNotFailTheOthers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var s sharedQueries
+		s := sharedQueries{strain: shortOfCores}
 		readAll(100, func(file *pb.Locate) {
 			ctx, cancel := context.WithCancel(t.Context())
 			defer cancel()
@@ -72,7 +74,7 @@ func TestASharerThatLeavesOrLosesItsRightsDoesNotFailTheOthers(t *testing.T) {
 
 func TestAFileInDisputeFailsItsNeighboursOnlyOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var s sharedQueries
+		s := sharedQueries{strain: shortOfCores}
 		failures := func() int32 {
 			var failed atomic.Int32
 			readAll(100, func(file *pb.Locate) {
@@ -106,6 +108,9 @@ func TestOnlyACrowdOfReadsOfSeveralNamespacesWaitsForABeat(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			var beats atomic.Int32
 			s := sharedQueries{piggyback: piggyback{sendHeld: func() { beats.Add(1) }}}
+			for range 1000 {
+				s.arrivals.Note(time.Now())
+			}
 			out := map[*sharedQuery]topic{}
 			for i := range c.reads {
 				about := topic{ref: fmt.Sprint(i % c.topics), piggybacks: true}
@@ -125,4 +130,23 @@ func TestOnlyACrowdOfReadsOfSeveralNamespacesWaitsForABeat(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestReadsThatAreOnlyFarAwayWaitForNoOtherQuery(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const far = 200 * time.Millisecond
+		var s sharedQueries
+		var readers sync.WaitGroup
+		for i := range 500 {
+			readers.Go(func() {
+				came := time.Now()
+				_, _, err := s.ask(t.Context(), topic{}, &pb.Locate{}, func(context.Context, *sharedQuery) { time.Sleep(far) })
+				if took := time.Since(came); took != far || err != nil {
+					t.Errorf("read %d took %v: %v", i, took, err)
+				}
+			})
+			time.Sleep(2 * time.Millisecond)
+		}
+		readers.Wait()
+	})
 }

@@ -1,8 +1,6 @@
 package commit
 
 import (
-	"cmp"
-	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -10,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/tidewater-imaging/varve/internal/base/beat"
 	"github.com/tidewater-imaging/varve/internal/base/recycle"
 	"github.com/tidewater-imaging/varve/internal/gateway/upload"
 	"github.com/tidewater-imaging/varve/internal/metadata/route"
@@ -19,10 +18,8 @@ import (
 )
 
 const (
-	// DefaultBeat is how long a busy gateway gathers small publishes (journal 60).
+	// DefaultBeat is how long a gateway gathers small publishes at a high rate. beat.Length says when it is shorter, or longer.
 	DefaultBeat = 8 * time.Millisecond
-	// These bound how far it is stretched.
-	mostBeats, beatPerPublish = 4, 500 * time.Microsecond
 	// After a batch of so many, another is sure to follow.
 	steadyBatch = 8
 
@@ -35,10 +32,12 @@ const (
 )
 
 // batcher commits small publishes together. Those of one beat to one namespace become one pack and one entry, and
-// all the packs of a beat go to each store in one message. A publish that comes after a quiet beat, or has had no company, waits for nothing.
+// all the packs of a beat go to each store in one message. A publish that comes after a quiet beat waits for nothing, and nor does any
+// while the gateway has no beat. It is then a batch of one.
 type batcher struct {
-	pl   *Pipeline
-	beat time.Duration
+	pl     *Pipeline
+	usual  time.Duration
+	strain func() float64
 
 	mu      sync.Mutex
 	waiting []*member
@@ -53,9 +52,11 @@ type batcher struct {
 	// inside counts the members that have not returned.
 	inside atomic.Int64
 	// storing counts the batches that have been taken, and not yet proposed.
-	storing int
-	timer   *time.Timer
-	rounds  rounds
+	storing   int
+	timer     *time.Timer
+	publishes beat.Rate
+	// The queues are apart, since an entry without bytes waits for no store.
+	stores, logs beat.Queue
 }
 
 // member is one publish in a batch.
@@ -109,7 +110,7 @@ func (b *batcher) commit(m *member, id *varvepb.RequestId) {
 func (b *batcher) justMissed() bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return b.storing == 0 && b.lastSize >= steadyBatch && b.beatLength() == 2*b.beat && time.Until(b.nextBeat()) > b.beat
+	return b.storing == 0 && b.lastSize >= steadyBatch && b.beatLength() == 2*b.usual && time.Until(b.nextBeat()) > b.usual
 }
 
 // encodeAsOp returns a commit as the field of a Command. Its publish does that while the changes are in the processor's cache.
@@ -134,9 +135,10 @@ func (b *batcher) join(m *member) []*member {
 		b.bytes += m.upload.GatheredBytes()
 	}
 	m.joined = time.Now()
+	b.publishes.Note(m.joined)
 	wait := b.nextBeat().Sub(m.joined)
 	switch {
-	case wait <= 0 || b.inside.Load() == 1 && b.lastSize == 1 || changes >= maxBatchChanges || b.bytes >= maxBatchBytes:
+	case wait <= 0 || changes >= maxBatchChanges || b.bytes >= maxBatchBytes:
 		return b.take()
 	case b.timer == nil:
 		b.timer = time.AfterFunc(wait, b.onBeat)
@@ -154,19 +156,17 @@ func (b *batcher) countChanges(m *member, sign int) int32 {
 
 // nextBeat falls on a multiple of its length by the time of day, so that all gateways beat together. Stores then share their syncs among
 // them, and a leader has all its batches at once, and need not gather again (journal 196). Only time depends on the clocks.
-func (b *batcher) nextBeat() time.Time {
-	length := b.beatLength()
-	return b.lastSent.Add(length - b.lastSent.Sub(b.lastSent.Truncate(length)))
-}
+func (b *batcher) nextBeat() time.Time { return beat.Next(b.lastSent, b.beatLength()) }
 
 // nextBatchWithin allows for stores that take a little longer than they just have. It is 0 unless a batch is sure to follow.
 func (b *batcher) nextBatchWithin() time.Duration {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.lastSize < steadyBatch {
+	length := b.beatLength()
+	if b.lastSize < steadyBatch || length == 0 {
 		return 0
 	}
-	return b.beatLength() + b.beat/2
+	return length + b.usual/2
 }
 
 // untilNextBatch is 0 unless one is sure to follow.
@@ -179,16 +179,11 @@ func (b *batcher) untilNextBatch() time.Duration {
 	return time.Until(b.nextBeat())
 }
 
-// beatLength doubles while many publishes are under way and even the quickest entries are slow, which shows a cluster that is short of
-// something. Most costs go by the entry, so a longer beat then takes more off the queues than it adds (journal 132).
 func (b *batcher) beatLength() time.Duration {
-	switch worth := min(b.rounds.quickest(), time.Duration(b.inside.Load())*beatPerPublish); {
-	case worth > mostBeats*b.beat:
-		return mostBeats * b.beat
-	case worth > b.beat:
-		return 2 * b.beat
-	}
-	return b.beat
+	now := time.Now()
+	return beat.Length(b.usual, beat.Load{
+		PerSecond: b.publishes.PerSecond(now), UnderWay: int(b.inside.Load()), Queue: b.stores.Delay(now) + b.logs.Delay(now), Strain: b.strain(),
+	})
 }
 
 func (b *batcher) onBeat() {
@@ -204,7 +199,6 @@ func (b *batcher) take() (batch []*member) {
 		clear(b.changes[:])
 		b.lastSent, b.lastSize, b.storing = time.Now(), len(batch), b.storing+1
 		b.sent[b.oldest], b.oldest = b.lastSent, (b.oldest+1)%len(b.sent)
-		b.rounds.begin()
 	}
 	return batch
 }
@@ -224,33 +218,17 @@ func (b *batcher) takeThoseWithoutBytes() (taken []*member) {
 	return taken
 }
 
-func (b *batcher) noteRound(took time.Duration) {
+// noteRound tells one of the queues of a round that ends now.
+func (b *batcher) noteRound(queue *beat.Queue, began time.Time) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.rounds.note(took)
+	now := time.Now()
+	queue.Note(now, now.Sub(began))
 }
 
-// rounds has, for each of the latest beats, the least time that a batch which was answered during it had taken, or 0.
-type rounds [4]time.Duration
-
-func (r *rounds) begin() {
-	copy(r[1:], r[:])
-	r[0] = 0
-}
-
-func (r *rounds) note(took time.Duration) { r[0] = min(cmp.Or(r[0], took), took) }
-
-func (r *rounds) quickest() time.Duration {
-	least := time.Duration(math.MaxInt64)
-	for _, took := range r {
-		least = min(least, cmp.Or(took, least))
-	}
-	return least
-}
-
-// busy reports whether at least half of the latest beats have had a batch.
+// busy reports whether at least half of the latest beats have had a batch, or would have at the usual length.
 func (b *batcher) busy() bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return time.Since(b.sent[b.oldest]) < 2*time.Duration(len(b.sent))*b.beatLength()
+	return time.Since(b.sent[b.oldest]) < 2*time.Duration(len(b.sent))*max(b.beatLength(), b.usual)
 }

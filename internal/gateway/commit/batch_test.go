@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/tidewater-imaging/varve/internal/base/beat"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/gateway/upload"
 	"github.com/tidewater-imaging/varve/internal/metadata/route"
@@ -134,7 +135,7 @@ func TestAFreshReadNeverDependsOnABatch(t *testing.T) {
 func TestABusyGatewayOfOneCoreTakesALargeBlockAtAPace(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, nil, 0)
-	r.uploads.Cores, r.batches.beat = 1, time.Hour
+	r.uploads.Cores, r.batches.usual = 1, time.Hour
 	for range r.batches.sent {
 		if r.batches.busy() {
 			t.Fatal("a few batches made the gateway busy")
@@ -150,34 +151,6 @@ func TestABusyGatewayOfOneCoreTakesALargeBlockAtAPace(t *testing.T) {
 	_, err := p.Commit(nil)
 	must(t, err)
 	r.wantFile("large", data)
-}
-
-func TestTheBeatGrowsOnlyWhileManyWaitAndEveryEntryIsSlow(t *testing.T) {
-	t.Parallel()
-	const ms = time.Millisecond
-	for name, c := range map[string]struct {
-		inside int64
-		rounds []time.Duration
-		want   time.Duration
-	}{
-		"a quick cluster":           {500, []time.Duration{5 * ms, 6 * ms}, DefaultBeat},
-		"a few jobs on a slow link": {8, []time.Duration{60 * ms}, DefaultBeat},
-		"one slow namespace":        {500, []time.Duration{5 * ms, 90 * ms, 90 * ms}, DefaultBeat},
-		"a cluster that has slowed": {500, []time.Duration{5 * ms, 20 * ms, 15 * ms, 30 * ms, 20 * ms}, 2 * DefaultBeat},
-		"one with a quicker entry":  {500, []time.Duration{5 * ms, 40 * ms, 15 * ms, 60 * ms, 40 * ms}, 2 * DefaultBeat},
-		"one that has slowed more":  {500, []time.Duration{5 * ms, 40 * ms, 35 * ms, 60 * ms, 40 * ms}, mostBeats * DefaultBeat},
-		"one that is stuck":         {500, nil, mostBeats * DefaultBeat},
-	} {
-		b := &batcher{beat: DefaultBeat}
-		b.inside.Store(c.inside)
-		for _, took := range c.rounds {
-			b.rounds.begin()
-			b.noteRound(took)
-		}
-		if got := b.beatLength(); got != c.want {
-			t.Errorf("%s has a beat of %v, want %v", name, got, c.want)
-		}
-	}
 }
 
 func TestADeletionGoesWithTheBatchThatIsBeingStored(t *testing.T) {
@@ -210,21 +183,22 @@ func TestADeletionGoesWithTheBatchThatIsBeingStored(t *testing.T) {
 
 func TestACopyGoesAloneOnlyEarlyInADoubleBeat(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		b := &batcher{beat: DefaultBeat, waiting: make([]*member, steadyBatch)}
+		b := &batcher{usual: DefaultBeat, strain: noStrain, waiting: make([]*member, steadyBatch)}
 		b.inside.Store(500)
-		time.Sleep(time.Until(time.Now().Truncate(mostBeats * b.beat).Add(mostBeats * b.beat)))
-		want := func(when string, round time.Duration, alone bool) {
-			if b.rounds = (rounds{round}); b.justMissed() != alone {
+		time.Sleep(time.Until(beat.Next(time.Now(), beat.MostBeats*b.usual)))
+		want := func(when string, queue time.Duration, alone bool) {
+			b.logs = queueOf(queue)
+			if b.justMissed() != alone {
 				t.Errorf("%s: got %v", when, !alone)
 			}
 		}
 		b.take()
-		want("while the batch is being stored", 2*b.beat, false)
+		want("while the batch is being stored", b.usual, false)
 		b.takeThoseWithoutBytes()
-		want("just after it", 2*b.beat, true)
-		want("at the longest beat", 10*b.beat, false)
-		want("at the shortest", b.beat/2, false)
-		time.Sleep(b.beat)
-		want("half a beat later", 2*b.beat, false)
+		want("just after it", b.usual, true)
+		want("at the longest beat", 10*b.usual, false)
+		want("at the usual one", b.usual/2, false)
+		time.Sleep(b.usual)
+		want("half a beat later", b.usual, false)
 	})
 }

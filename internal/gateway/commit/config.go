@@ -77,7 +77,7 @@ func New(c Config) *Pipeline {
 		readingTimeout:  bind.ProgressTimeout,
 		longestSilence:  longestSilence,
 	}
-	pl.batches = batcher{pl: pl, beat: cmp.Or(c.Beat, DefaultBeat)}
+	pl.batches = batcher{pl: pl, usual: cmp.Or(c.Beat, DefaultBeat), strain: c.Net.Strain}
 	pl.uploads = upload.Uploader{Limits: c.Limits, Packs: c.Packs, Leases: pl.leases, Spool: c.Spool, Cores: c.Cores, Busy: pl.batches.busy}
 	return pl
 }

@@ -79,13 +79,17 @@ func (d *departure) leave() {
 		d.timeout.Stop()
 	}
 	if first {
+		if slices.ContainsFunc(d.entries, (*entry).hasReceipts) {
+			d.noteRound(&d.stores, d.began)
+		}
 		for _, m := range d.takeThoseWithoutBytes() {
 			d.pl.noteSince(stages.WriteBeat, m.joined, 1)
 			d.entries = addLate(d.entries, m)
 		}
 		next = d.nextBatchWithin()
 	}
-	noteRound := func() { d.answered.Do(func() { d.noteRound(time.Since(d.began)) }) }
+	left := time.Now()
+	noteRound := func() { d.answered.Do(func() { d.noteRound(&d.logs, left) }) }
 	d.pl.net.Together(func() {
 		if first {
 			d.pl.namespaces.SendQueries(next)

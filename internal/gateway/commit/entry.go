@@ -94,6 +94,8 @@ func (e *entry) stored() bool {
 	return !slices.ContainsFunc(e.packs, func(u *packs.Unwritten) bool { return !u.Ended() })
 }
 
+func (e *entry) hasReceipts() bool { return len(e.packs) > 0 && e.stored() && e.packs[0].Err == nil }
+
 func (e *entry) uploads() (count int) {
 	for _, m := range e.members {
 		if m.upload != nil {
@@ -139,7 +141,9 @@ func (e *entry) propose(pl *Pipeline, ended func()) {
 	pl.meta.Start(e.ns, command, evidence, func(result *pb.Result, doubt route.Doubt, err error) {
 		pl.noteSince(stages.WriteLog, began, len(e.members))
 		answered(result)
-		ended()
+		if err == nil && result.Error == nil {
+			ended() // A refusal may be quicker than any round.
+		}
 		if evidence.Failed() {
 			err = nil // That may be one member's source, and the others still have their bytes. Each goes on by itself.
 			for _, m := range e.members {

@@ -4,18 +4,30 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/tidewater-imaging/varve/internal/base/beat"
 )
+
+func noStrain() float64 { return 0 }
+
+// queueOf has just had a round that took so much longer than its least.
+func queueOf(delay time.Duration) (q beat.Queue) {
+	const least = 20 * time.Millisecond
+	q.Note(time.Now().Add(-time.Second), least)
+	q.Note(time.Now(), least+delay)
+	return q
+}
 
 // afterBatches returns a batcher that has just sent the last of many batches, whose rounds were slow enough to double its beat.
 func afterBatches(size int) *batcher {
-	b := &batcher{beat: DefaultBeat}
+	b := &batcher{usual: DefaultBeat, strain: noStrain}
 	b.inside.Store(100)
 	for range b.sent {
 		time.Sleep(2 * DefaultBeat)
 		b.waiting = make([]*member, size)
 		b.take()
-		b.noteRound(2 * DefaultBeat)
 	}
+	b.logs = queueOf(DefaultBeat)
 	return b
 }
 

@@ -36,6 +36,9 @@ func (c *Client) SendQuery(into *SentQuery, ns *clusterpb.Namespace, query *pb.Q
 // Together has the queries that `send` sends leave in one write for each leader. It must not block.
 func (c *Client) Together(send func()) { c.net.Together(send) }
 
+// Strain is that of the node's transport.Net.
+func (c *Client) Strain() float64 { return c.net.Strain() }
+
 // Finish returns what Query would, and makes any further attempts.
 func (q *SentQuery) Finish(ctx context.Context) (*pb.Answer, uint32, error) {
 	return (*search)(q).query(ctx)

@@ -7,6 +7,8 @@ const (
 	// the rest wait for a second one. So a writer that has lately had company waits for it, as long as a sync takes (journal 250).
 	longestPause, leastPause = 2 * time.Millisecond, 100 * time.Microsecond
 	companyBatches           = 8
+	// But it waits only if it spends one part in shortDiskShare of its time in syncs. A disk with more room for them saves nothing that is short.
+	shortDiskShare = 3
 	// Upkeep's shards gather for longer than their last batch took, which leaves the disk to commits.
 	upkeepRestFactor, upkeepRestSyncs, maxUpkeepRest = 4, 16, 50 * time.Millisecond
 )
@@ -14,6 +16,9 @@ const (
 // gathering decides how long a writer of a busy store lets shards gather. Only time depends on it.
 type gathering struct {
 	typicalSync time.Duration
+	// typicalGap is from the start of one sync to that of the next.
+	typicalGap time.Duration
+	lastSync   time.Time
 	// company counts down the batches of one parcel that nothing followed, and backlog says that parcels have waited for the last.
 	company int
 	backlog bool
@@ -23,6 +28,8 @@ func (g *gathering) time(sync func() error) error {
 	began := time.Now()
 	err := sync()
 	g.typicalSync += (time.Since(began) - g.typicalSync) / 8
+	g.typicalGap += (min(began.Sub(g.lastSync), time.Second) - g.typicalGap) / 8
+	g.lastSync = began
 	return err
 }
 
@@ -34,7 +41,8 @@ func (g *gathering) note(written, waiting int) {
 
 // pause comes before a batch that commits wait for.
 func (g *gathering) pause() time.Duration {
-	if g.company == 0 || g.backlog || g.typicalSync < leastPause {
+	short := g.typicalSync >= leastPause && shortDiskShare*g.typicalSync >= g.typicalGap
+	if g.company == 0 || g.backlog || !short {
 		return 0
 	}
 	return min(g.typicalSync, longestPause)

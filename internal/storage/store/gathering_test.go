@@ -26,5 +26,9 @@ func TestShardsGatherOnlyWhereOthersAreLikelyToShareASyncThatIsWorthIt(t *testin
 		if pause := g.pause(); pause != c.want {
 			t.Errorf("%s: the pause is %v, want %v", name, pause, c.want)
 		}
+		g.typicalGap = (shortDiskShare + 1) * c.sync
+		if pause := g.pause(); pause != 0 {
+			t.Errorf("%s: on a disk that is mostly idle the pause is %v", name, pause)
+		}
 	}
 }
