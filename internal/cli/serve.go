@@ -66,7 +66,7 @@ func (a *app) serveCommand() *cobra.Command {
 	flags.DurationVar(&config.TrashFor, "trash-for", 0, "how long an erased shard rests in the trash, unless the space is needed (default 1h)")
 	flags.DurationVar(&config.NameRest, "name-rest", 0, "how long a deleted namespace's name rests, which must be longer than any S3 client retries (default 2h)")
 	flags.DurationVar(&config.RepairAfter, "repair-after", 0, "how long a node may be down before its shards are rebuilt (default 10m)")
-	flags.DurationVar(&config.ReplaceAfter, "replace-after", 0, "how long a node may be down before its replicas are replaced, and must be up to get its share (default 1m)")
+	flags.DurationVar(&config.ReplaceAfter, "replace-after", 0, "how long a node may be down before its small replicas are replaced, and must be up to get its share; from 1m on, large ones wait up to 10m (default 1m)")
 	flags.DurationVar(&config.RecodeAfter, "recode-after", 0, "how long small blocks stay copies before they are re-coded (default 10m)")
 	flags.DurationVar(&config.ScrubEvery, "scrub-every", 0, "how often every shard is read and checked (default 336h)")
 	flags.DurationVar(&config.CompareEvery, "compare-every", 0, "how often replicas compare digests, and logs and tables are scrubbed (default 6h)")
@@ -76,6 +76,8 @@ func (a *app) serveCommand() *cobra.Command {
 	flags.Var(valueFlag("SIZE", &config.GatewayMemoryBytes, parseSize), "gateway-memory", "memory for blocks in flight (default 576MiB)")
 	flags.Var(valueFlag("SIZE", &config.TableMemoryBytes, parseSize), "table-memory", "memory for the namespaces' rows (default: by the machine; 1.75GiB of 4GiB, 3.3GiB of 128GiB)")
 	flags.Var(valueFlag("SIZE", &config.MaxLogBytes, parseSize), "max-log-bytes", "bound on the shared Raft log (default 256MiB)")
+	flags.Var(valueFlag("SIZE", &config.KeptLogBytes, parseSize), "kept-log-bytes",
+		"more log that is kept for replicas that are away, while the disk has room (default 16GiB, or none if --max-log-bytes is given)")
 	// With twelve nodes on 32 cores, 4 each cut the p99 of commits from 905 to 172 ms and their CPU from 1,969 to 1,768 µs,
 	// in single runs (journal 66). It is off because a node that has its machine to itself should use all of it. Set it
 	// where several share one, as `varve dev` does.

@@ -68,6 +68,8 @@ type Config struct {
 	MaxLogBytes int64
 	Tick        time.Duration
 	LeaseLife   time.Duration
+	// KeptLogBytes is that of consensus.Config. 0 means 16 GiB, or none if MaxLogBytes is set, which then bounds the whole log.
+	KeptLogBytes int64
 	// ReadTimeout is that of host.Server.Rebuild.
 	ReadTimeout time.Duration
 	// Beat is how long a busy gateway gathers small publishes; 0 means commit.DefaultBeat. A leader's is half as long.
@@ -135,7 +137,7 @@ func (c Config) withDefaults() (Config, error) {
 	switch {
 	case c.Dir == "" || (c.Listen == "" && c.Listener == nil):
 		return c, errs.New(errs.Invalid, "a node needs a directory and an address to listen on")
-	case min(c.ReserveBytes, c.GatewayMemoryBytes, c.TableMemoryBytes, c.MaxLogBytes, c.RepairBytesPerSecond, int64(c.SmallCluster)) < 0,
+	case min(c.ReserveBytes, c.GatewayMemoryBytes, c.TableMemoryBytes, c.MaxLogBytes, c.KeptLogBytes, c.RepairBytesPerSecond, int64(c.SmallCluster)) < 0,
 		min(c.Tick, c.Beat, c.QueueDelay, c.LeaseLife, c.TransactionLife, c.TrashFor, c.NameRest, c.RepairAfter, c.ReplaceAfter, c.RecodeAfter, c.ScrubEvery, c.CompareEvery, c.HungAfter, c.ReadTimeout) < 0:
 		return c, errs.New(errs.Invalid, "a node's sizes and times cannot be negative")
 	case c.TableMemoryBytes != 0 && c.TableMemoryBytes < leastTableMemoryBytes:
@@ -230,3 +232,13 @@ func roles(node *clusterpb.Node) string {
 
 // leastTableMemoryBytes is above any number that is meant as MiB or GiB, and lacks its unit.
 const leastTableMemoryBytes = 128 << 10
+
+// defaultKeptLogBytes are over ten minutes of the log at 60,000 commits a second.
+const defaultKeptLogBytes = 16 << 30
+
+func (c *Config) keptLogBytes() int64 {
+	if c.KeptLogBytes == 0 && c.MaxLogBytes == 0 {
+		return defaultKeptLogBytes
+	}
+	return c.KeptLogBytes
+}

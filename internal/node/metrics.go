@@ -51,6 +51,14 @@ func newMetrics(current *atomic.Pointer[running], sharesProcess bool) http.Handl
 		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "varve_log_bytes", Help: "The size of the log that this node's replicas share.",
 		}, figure(logBytes)),
+		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "varve_log_kept_bytes", Help: "The part of that which is kept only for replicas that are away or behind.",
+		}, figure(func(p membership.Parts) uint64 {
+			if p.Host == nil {
+				return 0
+			}
+			return uint64(p.Host.KeptLogBytes())
+		})),
 		prometheus.NewCounterFunc(prometheus.CounterOpts{
 			Name: "varve_collected_bytes_total", Help: "Bytes of shards that this node has purged from its trash.",
 		}, upkept(func(f collect.Figures) float64 { return float64(f.CollectedBytes) })),

@@ -334,7 +334,7 @@ func (n *node) openParts(identity *membershippb.Identity) (membership.Parts, err
 	if n.record.Meta {
 		server, err := host.Open(host.Config{
 			FS: n.metaFS, Dir: n.FS.PathJoin(n.Dir, metaFolder), Net: parts.Net, Maps: parts.Maps, Log: n.Log,
-			MemoryBytes: n.TableMemoryBytes, Stages: &n.times,
+			MemoryBytes: n.TableMemoryBytes, KeptLogBytes: n.keptLogBytes(), Stages: &n.times,
 			Tick: n.Tick, Beat: n.Beat / 2, MaxLogBytes: n.MaxLogBytes, MustExist: identity.HasRun && identity.Node.Meta, CompareEvery: n.CompareEvery, ScrubEvery: n.ScrubEvery,
 			Recovering: !n.newborn && !n.resumed, Directory: n.witness, ReserveBytes: n.ReserveBytes, Withdrawals: n.withdrawals, NameRest: n.NameRest,
 			MayBeOutgrown: n.wasMember && !n.SingleVoter, BackupEvery: n.backupEvery(), Suggest: parts.Addresses.Suggest,

@@ -50,6 +50,8 @@ func drawSettings(seed uint64) settings {
 	}
 	// With the smaller two, the tables use their redo log and evict rows, as full ones do.
 	s.Node.TableMemoryBytes = oneOf[int64](r, 0, 256<<10, 2<<20)
+	// Of the followers that come back, some then get the log that was kept, and some find that it has given way.
+	s.Node.KeptLogBytes = []int64{0, 0, 256 << 10, 4 << 20}[seed/3%4]
 	if seed%heavyOneIn == 0 {
 		s.makeHeavy()
 	}

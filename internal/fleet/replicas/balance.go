@@ -22,9 +22,13 @@ const (
 	// An idle namespace moves only to a home that has two fewer, or, where homes have many, a twentieth of the mean.
 	leastGap    = 2
 	gapsPerMean = 20
+	// A namespace of largeBytes is too dear to move for the count's sake. It moves if its home then still has leastBytesGain times the other's bytes.
+	largeBytes     = 256 << 20
+	leastBytesGain = 1.25
 )
 
-func (at *home) add(l load, sign int) {
+func (at *home) add(l load, bytes uint64, sign int) {
+	at.bytes += int64(sign) * int64(bytes)
 	at.namespaces, at.peak, at.mean = at.namespaces+sign, at.peak+float64(sign)*l.peak, at.mean+float64(sign)*l.mean
 }
 
@@ -52,7 +56,9 @@ func (p *planner) balance(f facts) {
 			p.relieve(at, steady, f)
 		}
 	}
-	p.evenCounts(slices.DeleteFunc(steady, func(at *home) bool { return at.Hot || f.wasHot[at.Id] }), f)
+	cool := slices.DeleteFunc(slices.Clone(steady), func(at *home) bool { return at.Hot || f.wasHot[at.Id] })
+	p.evenBytes(steady, cool, f)
+	p.evenCounts(cool, f)
 }
 
 // rehome reports false, and does nothing, if `to` is nil.
@@ -60,8 +66,9 @@ func (p *planner) rehome(g *group, to *home, f facts) bool {
 	if to == nil {
 		return false
 	}
-	if to.add(f.loads[g.id], 1); g.home != nil {
-		g.home.add(f.loads[g.id], -1)
+	to.add(f.loads[g.id], f.sizes[g.id], 1)
+	if g.home != nil {
+		g.home.add(f.loads[g.id], f.sizes[g.id], -1)
 	}
 	change := g.change(clusterpb.Act_ACT_REHOME, 0)
 	change.Home, g.home = to.Id, to
@@ -109,7 +116,33 @@ func (p *planner) relieve(from *home, others []*home, f facts) {
 	}
 }
 
-// evenCounts moves namespaces from the homes with most to those with fewest. It moves only those that are not busy, and
+func (l load) busy() bool { return max(l.peak, l.mean) >= busyRate }
+
+// evenBytes moves one large namespace at a time to the cool home with the fewest bytes. It leaves a busy one where it is, so
+// that is left with its home's disks to itself as it grows. It takes the largest that may go, so that few have to.
+func (p *planner) evenBytes(homes, cool []*home, f facts) {
+	if len(cool) == 0 || p.full() || p.largeOneMoves {
+		return
+	}
+	to := slices.MinFunc(cool, func(a, b *home) int { return cmp.Compare(a.bytes, b.bytes) })
+	var best *group
+	for _, g := range p.calm {
+		bytes := f.sizes[g.id]
+		if bytes < largeBytes || f.loads[g.id].busy() || !slices.Contains(homes, g.home) {
+			continue
+		}
+		gains := leastBytesGain*(float64(to.bytes)+float64(bytes)) < float64(g.home.bytes)
+		if gains && g.movable() && (best == nil || bytes > f.sizes[best.id]) {
+			best = g
+		}
+	}
+	if best != nil {
+		p.rehome(best, to, f)
+		p.calm = slices.DeleteFunc(p.calm, func(other *group) bool { return other == best })
+	}
+}
+
+// evenCounts moves namespaces from the homes with most to those with fewest. It moves only those that are neither busy nor large, and
 // none into a home that has lately been hot or out of one that is, so it never undoes what was done for load.
 func (p *planner) evenCounts(homes []*home, f facts) {
 	if len(homes) < 2 {
@@ -129,8 +162,10 @@ func (p *planner) evenCounts(homes []*home, f facts) {
 	for _, above := range []float64{math.Ceil(mean), math.Floor(mean)} {
 		p.offer(func(g *group) bool {
 			from := g.home
-			if from == nil || float64(from.namespaces) <= above || from.namespaces-to.namespaces < gap ||
-				from.Hot || max(f.loads[g.id].peak, f.loads[g.id].mean) >= busyRate || !g.movable() {
+			if from == nil || float64(from.namespaces) <= above || from.namespaces-to.namespaces < gap {
+				return false
+			}
+			if from.Hot || f.loads[g.id].busy() || f.sizes[g.id] >= largeBytes || !g.movable() {
 				return false
 			}
 			p.rehome(g, to, f)

@@ -106,6 +106,7 @@ func (c *clocks) facts() facts {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	f, now := facts{away: map[uint32]bool{}, steady: map[uint32]bool{}, shunned: map[uint32]bool{}, wasHot: map[uint32]bool{}, slowEpoch: c.slowEpoch}, time.Now()
+	f.awaitedAbove = map[uint32]uint64{}
 	for home, until := range c.hotUntil {
 		if until.IsZero() || now.Sub(until) < hotMemory {
 			f.wasHot[home] = true
@@ -114,6 +115,9 @@ func (c *clocks) facts() facts {
 	for id, clock := range c.nodes {
 		if lasted := now.Sub(clock.since) >= c.replaceAfter; lasted && absent(clock.record) {
 			f.away[id] = true
+			if bytes, some := awaitedAbove(now.Sub(clock.since), c.replaceAfter); some && clock.record.Down {
+				f.awaitedAbove[id] = bytes
+			}
 		} else if lasted {
 			f.steady[id] = true
 		}
@@ -126,5 +130,5 @@ func (c *clocks) facts() facts {
 
 func (f facts) equal(other facts) bool {
 	return f.slowEpoch == other.slowEpoch && maps.Equal(f.away, other.away) && maps.Equal(f.steady, other.steady) && maps.Equal(f.shunned, other.shunned) &&
-		maps.Equal(f.wasHot, other.wasHot) && maps.Equal(f.occupied, other.occupied)
+		maps.Equal(f.wasHot, other.wasHot) && maps.Equal(f.occupied, other.occupied) && maps.Equal(f.awaitedAbove, other.awaitedAbove)
 }

@@ -2,6 +2,7 @@ package replicas
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -21,6 +22,7 @@ const surgeTimeout = 50 * time.Millisecond
 func (s *Manager) decide(ctx context.Context) {
 	var planned *cluster.Map
 	var known facts
+	var reviewedSizes map[uint64]uint64
 	rests := newRests()
 	surged, reviewed, timer := false, time.Now(), time.NewTimer(0)
 	defer timer.Stop()
@@ -35,12 +37,14 @@ func (s *Manager) decide(ctx context.Context) {
 			}
 			f := s.clocks.facts()
 			f.singleVoter, f.occupied = s.SingleVoter, rests.occupied()
-			f.loads, f.review = loads, len(loads)+len(known.loads) > 0 && time.Since(reviewed) >= reviewEvery
+			f.loads, f.sizes = loads, s.sizes.current(m)
+			mayHaveChanged := len(loads)+len(known.loads) > 0 || !maps.Equal(f.sizes, reviewedSizes)
+			f.review = mayHaveChanged && time.Since(reviewed) >= reviewEvery
 			if m != planned || !f.equal(known) || f.review || surged {
 				planned, known = s.planOnce(ctx, m, f), f
 			}
 			if f.review {
-				reviewed = time.Now()
+				reviewed, reviewedSizes = time.Now(), f.sizes
 			}
 		} else {
 			planned = nil

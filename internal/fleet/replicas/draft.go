@@ -13,6 +13,8 @@ import (
 type host struct {
 	*clusterpb.Node
 	away, steady bool
+	// awaited says that it is away, and that some group still waits for it (waiting.go).
+	awaited bool
 	// open says that it may be given replicas.
 	open bool
 	// homes counts those that it belongs to, and leads those in which it comes first.
@@ -41,16 +43,21 @@ type draft struct {
 	rootSize int
 	// canGrow says that a group of one voter may be waiting for a second before it serves.
 	canGrow bool
+	// sizes and awaitedAbove are those of the facts.
+	sizes        map[uint64]uint64
+	awaitedAbove map[uint32]uint64
 }
 
 func newDraft(m *cluster.Map, f facts) *draft {
 	h := &draft{hosts: map[uint32]*host{}, rootSize: m.WantedVoters(cluster.RootGroup), canGrow: m.CanGrow()}
+	h.sizes, h.awaitedAbove = f.sizes, f.awaitedAbove
+	someAway := false
 	for _, node := range m.Nodes() {
 		if !node.Meta {
 			continue
 		}
 		on := &host{Node: node, away: absent(node) && f.away[node.Id], steady: f.steady[node.Id], open: !absent(node) && !node.Draining && !node.MetaDamaged && !f.shunned[node.Id]}
-		h.hosts[node.Id] = on
+		h.hosts[node.Id], someAway = on, someAway || on.away
 		if on.open {
 			h.open = append(h.open, on)
 		}
@@ -64,8 +71,11 @@ func newDraft(m *cluster.Map, f facts) *draft {
 	}
 	for id, replicaSet := range m.ReplicaSets {
 		h.count(id, replicaSet, f.slowEpoch)
+		if someAway {
+			h.holdPlaces(h.group(id, replicaSet))
+		}
 		if at := h.home(replicaSet.Home); at != nil {
-			at.add(f.loads[id], 1)
+			at.add(f.loads[id], f.sizes[id], 1)
 			h.countHeld(at, replicaSet)
 		}
 	}
@@ -168,13 +178,15 @@ func (h *draft) best(g *group, from *host) (best *host, least int) {
 type member struct {
 	*clusterpb.Replica
 	host *host
+	// awaited says that its node is away, and that it is not to be replaced yet.
+	awaited bool
 }
 
 func (m member) lost() bool { return m.host == nil || m.Lost }
 func (m member) live() bool { return !m.lost() && !absent(m.host.Node) }
 
 // unwanted reports whether the replica should be replaced, though it is not lost.
-func (m member) unwanted() bool { return !m.lost() && (m.host.away || m.host.Draining) }
+func (m member) unwanted() bool { return !m.lost() && (m.host.away && !m.awaited || m.host.Draining) }
 
 // group is a replica set, sorted by stage.
 type group struct {
@@ -191,13 +203,14 @@ func (h *draft) group(id uint64, replicaSet *clusterpb.ReplicaSet) *group {
 	for _, replica := range replicaSet.Replicas {
 		switch replica.Stage {
 		case cluster.Voter:
-			g.voters = append(g.voters, member{replica, h.hostOf(replica.Id)})
+			g.voters = append(g.voters, member{Replica: replica, host: h.hostOf(replica.Id)})
 		case cluster.Learner, cluster.Admitted:
-			g.newcomer = member{replica, h.hostOf(replica.Id)}
+			g.newcomer = member{Replica: replica, host: h.hostOf(replica.Id)}
 		case cluster.Leaving:
-			g.leaving = append(g.leaving, member{replica, h.hostOf(replica.Id)})
+			g.leaving = append(g.leaving, member{Replica: replica, host: h.hostOf(replica.Id)})
 		}
 	}
+	h.markAwaited(g)
 	return g
 }
 

@@ -18,6 +18,8 @@ type home struct {
 	members    []member
 	namespaces int
 	load
+	// bytes are those of its namespaces' rows.
+	bytes int64
 	// held counts its namespaces' voters by host, but for members that have no other home.
 	held map[*host]int
 	// occupied says that a move which can wait must, if the home is hot.
@@ -162,7 +164,7 @@ func (h *draft) improve(at *home) {
 	}
 	for _, m := range slices.Backward(at.members) {
 		from := m.host
-		leaving, crowd := from.away || from.Draining, crowding(from, at.members, from)
+		leaving, crowd := from.away && !from.awaited || from.Draining, crowding(from, at.members, from)
 		if !leaving && crowd == 0 && from.homes == 1 {
 			continue
 		}

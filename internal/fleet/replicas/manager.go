@@ -1,6 +1,6 @@
 // Package replicas owns where the replicas and leaders of all groups are, the root's among them. It replaces those
 // that are lost, away or draining, keeps each group across machines and zones, and gathers groups in homes: triples of
-// nodes (homes.go) that are evened out by load (balance.go), and have a few gateways (gateways.go) and cells (cells.go) each.
+// nodes (homes.go) that are evened out by load and bytes (balance.go), and have a few gateways (gateways.go) and cells (cells.go) each.
 //
 // The map lists each replica with a stage, which only goes forward. The root's leader sees all groups and decides
 // (plan.go, spread.go). Each group's leader makes Raft agree with the map, and reports when it does (step.go):
@@ -37,7 +37,7 @@ type Config struct {
 	LowOnRoom func(node uint32) bool
 	// Pace, if set, is this node's. It may be unable to tell the root, as when it leads that.
 	Pace cluster.Pace
-	// DownAfter is the unit of the timeouts. ReplaceAfter is how long a node may stay down and keep its replicas,
+	// DownAfter is the unit of the timeouts. ReplaceAfter is how long a node may stay down and keep its small replicas (waiting.go),
 	// and how long it must stay up to be given its share.
 	DownAfter, ReplaceAfter time.Duration
 	// SingleVoter says that this node serves as a group's only voter even after a restart. Such a group must never gain another.
@@ -51,6 +51,7 @@ type Manager struct {
 	self    transport.Peer
 	clocks  *clocks
 	loads   *loads
+	sizes   sizes
 	reports reports
 	// settledEpoch is that of the last map in which this node, as the root's leader, found the root as it should be.
 	settledEpoch atomic.Uint64
@@ -67,6 +68,9 @@ func Start(config Config) *Manager {
 	ctx, stop := context.WithCancel(context.Background())
 	s := &Manager{Config: config, self: config.Net.Self(), loads: newLoads(), clocks: newClocks(config.DownAfter, config.ReplaceAfter), reports: newReports(), stop: stop}
 	s.Net.Handle(cluster.KindLoadReport, s.loads.hear)
+	s.sizes.bytes = map[uint64]uint64{}
+	s.Net.Handle(kindSizes, s.sizes.hear)
+	s.running.Go(func() { s.tellSizes(ctx) })
 	s.running.Go(func() { s.decide(ctx) })
 	s.running.Go(func() { newReconciler(s).run(ctx) })
 	s.running.Go(func() { s.sendReports(ctx) })

@@ -23,6 +23,10 @@ const (
 type facts struct {
 	// By node: down for too long; up for long enough to be given a share; failed lately to take a replica.
 	away, steady, shunned map[uint32]bool
+	// awaitedAbove is by node, of those that are away: a replica whose rows take more is still waited for.
+	awaitedAbove map[uint32]uint64
+	// sizes are the bytes of each namespace's rows, but for small ones.
+	sizes map[uint64]uint64
 	// wasHot is by home: it has been within hotMemory.
 	wasHot map[uint32]bool
 	// occupied is by home: it is filling a learner, or resting from that.
@@ -44,6 +48,8 @@ type planner struct {
 	needy, calm []*group
 	// deferred is set once a move has had to wait for its turn.
 	deferred bool
+	// largeOneMoves says that some large namespace is being copied, or is not at its home yet.
+	largeOneMoves bool
 	// singleVoter leaves a group of one voter as it is.
 	singleVoter bool
 }
@@ -86,6 +92,9 @@ func anyone(member) bool { return true }
 func (p *planner) full() bool { return len(p.changes) >= maxChanges }
 
 func (p *planner) sort(g *group) {
+	if p.sizes[g.id] >= largeBytes && g.home != nil && g.works() {
+		p.largeOneMoves = p.largeOneMoves || inMotion(g.ReplicaSet) || !g.movable()
+	}
 	switch change := g.cull(); {
 	case change != nil:
 		p.changes = append(p.changes, change)

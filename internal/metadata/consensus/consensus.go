@@ -75,6 +75,12 @@ type Config struct {
 	Beat time.Duration
 	// MaxLogBytes bounds the shared log, but while it is stretched for a follower's snapshot; 0 means 256 MiB.
 	MaxLogBytes int64
+	// KeptLogBytes is how much more it may keep for followers that are away or behind (kept_log.go). 0 means none.
+	KeptLogBytes int64
+	// SpareBytes, if set, says how much of the disk is free beyond its reserve. It must not block.
+	SpareBytes func() int64
+	// Level, if set, returns the cluster's. It must not block.
+	Level func() uint32
 	// MustExist says that a host has been opened here before, so that a blank Dir is a loss and not a beginning.
 	MustExist bool
 	// Heal has Open set a damaged log and tables aside, where it would fail. It keeps a small file beside Dir.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"math"
 	"runtime"
 	"slices"
 	"sync"
@@ -18,6 +19,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus/raftlog"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 )
 
@@ -54,6 +56,7 @@ type Host struct {
 	handOvers atomic.Uint64
 	applied   applyTimes
 	stretch   stretch
+	kept      keptLog
 	opened    atomic.Bool // the replicas on the disk have been started
 	integrity integrity
 	starts    starts
@@ -84,6 +87,12 @@ func (c Config) withDefaults() Config {
 	c.Uptime = cmp.Or(c.Uptime, new(Uptime))
 	if c.FS == nil {
 		c.FS = vfs.Default
+	}
+	if c.SpareBytes == nil {
+		c.SpareBytes = func() int64 { return math.MaxInt64 }
+	}
+	if c.Level == nil {
+		c.Level = func() uint32 { return level.Newest }
 	}
 	return c
 }
@@ -118,6 +127,7 @@ func open(config Config, blank bool) (*Host, error) {
 		return nil, errors.Join(err, h.closeDisk())
 	}
 	h.loadStarts()
+	h.resumeKeeping()
 	h.noting.Go(h.noteLoop)
 	go h.loop.run()
 	// There are at least two appliers, so that one slow batch does not hold up every other group.
@@ -289,6 +299,9 @@ func (h *Host) TableOperations() (reads, writes uint64) { return h.db.Operations
 
 // TableSeeks counts those of the reads that had to search.
 func (h *Host) TableSeeks() uint64 { return h.db.Seeks() }
+
+// RowsBytes is about what a group's rows take here.
+func (h *Host) RowsBytes(group uint64) int64 { return h.db.Bytes(group) }
 
 // Status is cheap, and does not wake the group. Its slices must not be changed.
 func (h *Host) Status(group uint64) (Status, bool) {

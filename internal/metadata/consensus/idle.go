@@ -41,14 +41,16 @@ type idleness struct {
 
 // follower is what a leader knows of another member, beyond what Raft does.
 type follower struct {
-	silentTicks int
-	idle        bool    // it has agreed, in the present lull
-	bulkThrough uint64  // the last entry that was sent on the lane for bulk
-	leastBehind *uint64 // as a learner, in entries, since its last snapshot
-	lap         lap
-	snapshot    outgoingSnapshot
-	report      report
-	absentAt    uint64 // the last tick at which it was
+	// unheardAfter is where the log began when the leader first found that it had not heard from this one, or 0.
+	unheardAfter uint64
+	silentTicks  int
+	idle         bool    // it has agreed, in the present lull
+	bulkThrough  uint64  // the last entry that was sent on the lane for bulk
+	leastBehind  *uint64 // as a learner, in entries, since its last snapshot
+	lap          lap
+	snapshot     outgoingSnapshot
+	report       report
+	absentAt     uint64 // the last tick at which it was
 
 	// The last large append: the index that it followed, and the tick until which it may be on its way.
 	largeAfter, largeUntil uint64
@@ -260,6 +262,13 @@ type survey struct {
 	wanted           uint64 // the lowest index after which one of those needs entries, or 0
 }
 
+// want takes 0 for nothing.
+func (s *survey) want(after uint64) {
+	if after != 0 && (s.wanted == 0 || after < s.wanted) {
+		s.wanted = after
+	}
+}
+
 func (r *replica) survey() (s survey) {
 	first, _ := r.entries.FirstIndex()
 	r.raft.WithProgress(func(number uint64, _ raft.ProgressType, p tracker.Progress) {
@@ -271,6 +280,7 @@ func (r *replica) survey() (s survey) {
 		f := r.follower(id)
 		f.silentTicks++
 		r.noteIntake(f, p)
+		s.want(r.missedAfter(f, p, first))
 		streaming := f.snapshot.cancel != nil
 		if r.isAbsent(id, f) {
 			s.absent, f.absentAt, f.snapshot.pace = append(s.absent, id), r.host.loop.ticks, pace{}
@@ -293,8 +303,8 @@ func (r *replica) survey() (s survey) {
 		}
 		if p.State != tracker.StateReplicate || p.Match < r.last {
 			s.catchingUp = true
-			if has := max(p.Match, p.PendingSnapshot); has+1 >= first && (s.wanted == 0 || has < s.wanted) {
-				s.wanted = has
+			if has := max(p.Match, p.PendingSnapshot); has+1 >= first {
+				s.want(has)
 			}
 		}
 	})

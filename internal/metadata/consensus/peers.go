@@ -105,6 +105,9 @@ func (r *replica) send(m *raftpb.Message) {
 		out.TroubleTicks, out.LagTicks, out.Full = r.recentTrouble(), r.reportedLag(), r.host.DiskFull()
 	}
 	out.Outage = m.GetType() == raftpb.MsgHeartbeat && r.inOutage()
+	if m.GetType() == raftpb.MsgHeartbeat {
+		out.Wanted = r.toldWanted()
+	}
 	if r.tellsStarts(m) {
 		out.Starts = r.host.startsOf(r.seen)
 	}
@@ -354,6 +357,7 @@ func (r *replica) hearLeader(m *consensuspb.Message) {
 	r.silentTicks = 0
 	if raftpb.MessageType(m.Type) == raftpb.MsgHeartbeat {
 		r.outage.told = m.Outage
+		r.wanted.Store(m.Wanted)
 	}
 	if kind := raftpb.MessageType(m.Type); kind == raftpb.MsgApp && (r.promotesEarly(m) || !r.takes(m)) ||
 		kind == raftpb.MsgHeartbeat && !r.checkHeartbeat(m) {

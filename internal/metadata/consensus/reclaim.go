@@ -51,12 +51,12 @@ func (h *Host) reclaimLoop() {
 		}
 		limit := h.aimedLogBytes()
 		// What was carried may have to be carried again, so it does not hasten the next round.
-		trigger := min(limit/2+carriedBytes, limit-limit/8)
+		trigger := min(limit/2+carriedBytes, limit-limit/8) + h.KeptLogBytes()
 		bytes, keep := h.log.Bytes(), limit/4
 		if oldest, newest := h.log.Span(); h.log.Full() && newest-oldest > 1 {
 			// On a full disk, the log's own old segments are the only room to be had.
 			keep = min(keep, bytes/2)
-		} else if bytes < trigger {
+		} else if bytes < trigger && !h.keptIsDue() {
 			continue
 		}
 		carried, err := h.reclaimDownTo(keep, limit/4)
@@ -80,7 +80,16 @@ func (h *Host) reclaimLoop() {
 	}
 }
 
-// reclaimDownTo retires the oldest segments until keepBytes of what the log holds now are left.
+// marksOf says how far the replicas have applied their logs, which may be trimmed so far only after a flush.
+func marksOf(replicas []*replica) map[uint64]raftlog.Mark {
+	marks := make(map[uint64]raftlog.Mark, len(replicas))
+	for _, r := range replicas {
+		marks[r.group] = raftlog.Mark{Replica: uint64(r.id), Flushed: r.settled.Load(), Wanted: r.wanted.Load()}
+	}
+	return marks
+}
+
+// reclaimDownTo retires the oldest segments until keepBytes of what the log holds now are left, or the next is kept for a follower.
 func (h *Host) reclaimDownTo(keepBytes, carryBytes int64) (total raftlog.Carried, err error) {
 	if err := h.log.EndOversized(); err != nil {
 		return total, err
@@ -88,21 +97,23 @@ func (h *Host) reclaimDownTo(keepBytes, carryBytes int64) (total raftlog.Carried
 	oldest, newest := h.log.Span()
 	excess := h.log.Bytes() - keepBytes
 	replicas := h.allReplicas()
-	marks := make(map[uint64]raftlog.Mark, len(replicas))
 	// What is applied before the flush is durable after it. Pebble's own log is off, so nothing else is.
-	for _, r := range replicas {
-		marks[r.group] = raftlog.Mark{Replica: uint64(r.id), Flushed: r.settled.Load()}
-	}
+	marks := marksOf(replicas)
 	h.unflushedWork.Store(0)
 	if err := h.db.Flush(h.ctx); err != nil {
 		return total, err
 	}
-	for ; oldest < newest && excess > 0; oldest++ {
+	for retired := 0; oldest < newest && excess > 0; oldest, retired = oldest+1, retired+1 {
 		for _, r := range replicas {
 			mark := marks[r.group]
 			mark.Wanted = r.wanted.Load()
 			marks[r.group] = mark
 		}
+		if h.keepsOldest(marks, keepBytes) {
+			h.noteKept(true, keepBytes)
+			return total, nil
+		}
+		began := time.Now()
 		carried, freed, err := h.log.Retire(marks, carryBytes-total.Wanted-total.Needed)
 		if err != nil {
 			return total, err
@@ -110,6 +121,11 @@ func (h *Host) reclaimDownTo(keepBytes, carryBytes int64) (total raftlog.Carried
 		total.Needed += carried.Needed
 		total.Wanted += carried.Wanted
 		excess -= freed
+		// Each takes the log's writer for three syncs. Hundreds in a row, of a log that was kept, must leave it to the commits in between.
+		if retired >= segmentsPerLog && h.KeptLogBytes() > 0 && !h.DiskFull() {
+			sleep(h.ctx, min(time.Since(began), h.config.Tick))
+		}
 	}
+	h.noteKept(false, keepBytes)
 	return total, nil
 }

@@ -45,7 +45,7 @@ type replica struct {
 	discards discards
 	applied  atomic.Uint64
 	settled  atomic.Uint64 // Raft has heard that the entries up to this one are applied, and reads the others when it campaigns
-	wanted   atomic.Uint64 // a follower that is catching up needs the entries after this one
+	wanted   atomic.Uint64 // a follower that is away or catching up needs the entries after this one
 	fed      atomic.Uint64
 	headway  headway
 	inFlight load
@@ -148,6 +148,9 @@ func (r *replica) load(campaign bool) error {
 		}
 	}
 	r.entries = h.log.Reader(r.group)
+	if h.KeptLogBytes() > 0 && len(applied.Voters) > 1 {
+		r.wanted.Store(state.BaseIndex)
+	}
 	// The commit index is synced late, so the tables may know better.
 	r.commit = max(state.Commit, applied.Index)
 	r.raft, err = raft.NewRawNode(r.raftConfig(&raftpb.HardState{Term: new(r.term), Vote: new(state.Vote), Commit: new(r.commit)}))
@@ -249,7 +252,9 @@ func (r *replica) stop(reason error) {
 		r.nudge() // Idle followers would go on believing in it, since its node still answers.
 	}
 	delete(r.host.loop.awake, r)
-	r.wanted.Store(0)
+	if r.host.stopped() == nil { // Else the reclaimer might use its last moments to retire a log that is kept.
+		r.wanted.Store(0)
+	}
 	r.refuseWaiting(reason)
 	for _, p := range slices.Concat(r.checks.held, r.proposed) {
 		p.finish(nil, errs.New(errs.Unknown, "the command was proposed, but %v", reason))
@@ -366,7 +371,9 @@ func (r *replica) steppedDown() {
 	clear(r.followers)
 	r.caughtUp, r.unaided, r.quietTicks, r.silentTicks = nil, false, 0, 0
 	r.inStep, r.graceTicks = nil, 0
-	r.wanted.Store(0)
+	if !r.host.keepsLog() { // Else the next leader's heartbeat says what is wanted.
+		r.wanted.Store(0)
+	}
 }
 
 func (r *replica) notLeader() error {

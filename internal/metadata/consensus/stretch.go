@@ -35,17 +35,19 @@ func (r *replica) stretchFor(f *follower, p tracker.Progress) {
 func (h *Host) aimedLogBytes() int64 {
 	if now, until := h.stretch.tickedAt.Load(), h.stretch.until.Load(); until != nil && (now == nil || now.Before(*until)) {
 		h.stretch.held.Store(true)
-		return h.logLimit()
+		return h.workingLimit()
 	}
 	limit := h.config.MaxLogBytes + h.stretch.strandedBytes.Load()
-	if h.log.Bytes() < limit-limit/8 {
+	if h.log.Bytes()-h.KeptLogBytes() < limit-limit/8 {
 		h.stretch.held.Store(false)
 	}
 	return limit
 }
 
 // logLimit is the size at which the log takes no more entries.
-func (h *Host) logLimit() int64 {
+func (h *Host) logLimit() int64 { return h.workingLimit() + h.KeptLogBytes() }
+
+func (h *Host) workingLimit() int64 {
 	if h.stretch.held.Load() {
 		return stretchFactor * h.config.MaxLogBytes
 	}

@@ -38,7 +38,7 @@ type room struct {
 	tell      func(short bool)
 	closed    <-chan struct{}
 
-	short, measuring atomic.Bool
+	short, measuring, measured atomic.Bool
 	// lastAvailable is what the last measure found, or 0 if it failed.
 	lastAvailable atomic.Uint64
 	// others has, for each node that says it is short, its last word. anyOther is set once one has.
@@ -217,6 +217,7 @@ func (r *room) measure() {
 		usage, err := r.usage()
 		short = err == nil && usage.AvailBytes < r.keptBytes+r.owed()
 		r.lastAvailable.Store(usage.AvailBytes)
+		r.measured.Store(err == nil)
 		if r.short.Swap(short) != short || short && time.Since(told) >= tellEvery {
 			r.tell(short)
 			told = time.Now()

@@ -49,10 +49,11 @@ type Config struct {
 	Usage        func() (vfs.DiskUsage, error)
 	// CompareEvery and ScrubEvery are those of consensus.Config.
 	CompareEvery, ScrubEvery time.Duration
-	// So are MemoryBytes, Recovering and Directory.
-	MemoryBytes int64
-	Recovering  bool
-	Directory   consensus.Directory
+	// So are KeptLogBytes, MemoryBytes, Recovering and Directory.
+	KeptLogBytes int64
+	MemoryBytes  int64
+	Recovering   bool
+	Directory    consensus.Directory
 	// NameRest is how long a deleted namespace's name rests. 0 means two hours.
 	NameRest time.Duration
 	// MayBeOutgrown keeps a group's only voter from serving clients (lone.go).
@@ -131,7 +132,9 @@ func Open(c Config) (*Server, error) {
 	host, err := consensus.Open(consensus.Config{
 		Uptime: &s.uptime, Outage: s.stopClock, Stages: c.Stages,
 		FS: c.FS, Dir: c.Dir, Net: c.Net, Log: c.Log, Tick: c.Tick, Beat: c.Beat, MaxLogBytes: c.MaxLogBytes, Open: s.openMachine,
-		Heal: true, CompareEvery: c.CompareEvery, ScrubEvery: c.ScrubEvery,
+		KeptLogBytes: c.KeptLogBytes, SpareBytes: func() int64 { return s.room.spareBytes(c.ReserveBytes) },
+		Level: func() uint32 { return c.Maps.Map().ClusterLevel() },
+		Heal:  true, CompareEvery: c.CompareEvery, ScrubEvery: c.ScrubEvery,
 		Parts: schema.Parts(), Unordered: schema.Unordered(), MemoryBytes: c.MemoryBytes,
 		MustExist: c.MustExist, Recovering: c.Recovering, Directory: c.Directory,
 	})

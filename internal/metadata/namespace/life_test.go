@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"math"
@@ -30,6 +31,8 @@ type traffic struct {
 	fullBlocks bool
 	// labelled gives each file some metadata.
 	labelled bool
+	// medianBytes is that of a file, or 0 for 2 KiB.
+	medianBytes float64
 	// tableBytes is 0 for the default.
 	tableBytes int64
 }
@@ -260,7 +263,7 @@ func (l *life) putting(file int) *pb.Change {
 	if l.labelled {
 		change.Metadata = []string{"label", fmt.Sprint(l.Uint64())}
 	}
-	change.Blocks = []*blockpb.Block{{Sha256: l.random(32), Size: uint32(min(16384, 1+2048*math.Exp(0.7*l.NormFloat64())))}}
+	change.Blocks = []*blockpb.Block{{Sha256: l.random(32), Size: uint32(min(16384, 1+cmp.Or(l.medianBytes, 2048)*math.Exp(0.7*l.NormFloat64())))}}
 	return change
 }
 

@@ -25,6 +25,10 @@ type group struct {
 	first uint64
 	slots []slot
 
+	// reaches has, for each segment with entries of the group, the highest that it was given. So a segment is retired
+	// without a look at the slots of all the later ones.
+	reaches []reach
+
 	cache []*raftpb.Entry // the newest entries, up to the last
 
 	strays    []stray
@@ -46,6 +50,31 @@ type slot struct {
 }
 
 func (g *group) last() uint64 { return g.state.BaseIndex + uint64(len(g.slots)) }
+
+type reach struct{ segment, index uint64 }
+
+func (g *group) noteReach(segment, index uint64) {
+	if last := len(g.reaches) - 1; last >= 0 && g.reaches[last].segment == segment {
+		g.reaches[last].index = max(g.reaches[last].index, index)
+	} else {
+		g.reaches = append(g.reaches, reach{segment, index})
+	}
+}
+
+// slotsThrough returns a number of slots beyond which none lies in the oldest segment.
+func (g *group) slotsThrough(oldest uint64) int {
+	if len(g.reaches) == 0 || g.reaches[0].segment != oldest || g.reaches[0].index < g.first {
+		return 0
+	}
+	return int(min(g.reaches[0].index+1-g.first, uint64(len(g.slots))))
+}
+
+// leave follows the retirement of the oldest segment.
+func (g *group) leave(oldest uint64) {
+	if len(g.reaches) > 0 && g.reaches[0].segment == oldest {
+		g.reaches = g.reaches[1:]
+	}
+}
 
 func (g *group) set(index uint64, s slot) {
 	if len(g.slots) == 0 {
@@ -144,6 +173,7 @@ func (l *Log) indexRecord(g *group, kind recordKind, payload []byte, at slot) er
 		}
 		at.term, at.bytes, at.crc = number(1), uint32(len(payload)), checksum(payload)
 		g.set(number(0), at)
+		g.noteReach(at.segment, number(0))
 	case kind == recordHard && len(payload) == hardBytes:
 		g.state.Term, g.state.Vote, g.state.Commit = number(0), number(1), number(2)
 	case kind == recordState || kind == recordReset:

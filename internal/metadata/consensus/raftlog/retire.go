@@ -2,6 +2,7 @@ package raftlog
 
 import (
 	"maps"
+	"math"
 	"slices"
 )
 
@@ -26,6 +27,34 @@ func (l *Log) Span() (oldest, newest uint64) {
 		return 0, 0
 	}
 	return l.segments[0].number, l.current().number
+}
+
+// Entries counts those that the log holds.
+func (l *Log) Entries() (count int) {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	for _, g := range l.groups {
+		count += len(g.slots)
+	}
+	return count
+}
+
+// WantedInOldest returns how much of the oldest segment Retire would have to carry for followers, and that segment's size.
+func (l *Log) WantedInOldest(marks map[uint64]Mark) (wantedBytes, segmentBytes int64) {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	if len(l.segments) == 0 {
+		return 0, 0
+	}
+	oldest := l.segments[0]
+	for id, mark := range marks {
+		if g := l.groups[id]; g != nil && mark.Wanted != 0 && mark.Replica == g.state.Replica {
+			mark.Flushed = math.MaxUint64 // After a start, little of a log that is kept may count as applied yet.
+			_, bytes := g.newBase(oldest.number, mark)
+			wantedBytes += bytes
+		}
+	}
+	return wantedBytes, oldest.bytes
 }
 
 // EndOversized ends the newest segment if it was made for a log with a higher limit, so that it can be retired.
@@ -65,6 +94,9 @@ func (l *Log) Retire(marks map[uint64]Mark, wantedBytes int64) (carried Carried,
 		}
 		l.mu.Lock()
 		l.segments = l.segments[1:]
+		for _, g := range l.groups {
+			g.leave(oldest.number)
+		}
 		l.mu.Unlock()
 		freedBytes = oldest.bytes
 		return l.recycle(oldest)
@@ -86,7 +118,7 @@ func (l *Log) evacuate(frame []byte, id uint64, mark Mark, wantedBytes int64, ca
 	carried.Wanted += wanted
 
 	var moving []slot
-	for i := base - g.state.BaseIndex; i < uint64(len(g.slots)); i++ {
+	for i, end := base-g.state.BaseIndex, uint64(g.slotsThrough(oldest)); i < end; i++ {
 		if s := g.slots[i]; s.segment == oldest {
 			moving = append(moving, s)
 			if g.first+i > mark.Flushed {
@@ -121,7 +153,7 @@ func (g *group) newBase(segment uint64, mark Mark) (base uint64, wantedBytes int
 	if mark.Wanted < base {
 		mark.Wanted = 0 // It is too late for that follower.
 	}
-	for i, s := range g.slots {
+	for i, s := range g.slots[:g.slotsThrough(segment)] {
 		switch index := g.first + uint64(i); {
 		case index > mark.Flushed:
 			return base, wantedBytes
