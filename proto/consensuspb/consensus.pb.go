@@ -245,6 +245,8 @@ type Message struct {
 	Full bool `protobuf:"varint,435,opt,name=full,proto3" json:"full,omitempty"`
 	// On a heartbeat: the leader can have nothing decided just now.
 	Outage bool `protobuf:"varint,19,opt,name=outage,proto3" json:"outage,omitempty"`
+	// On a heartbeat, from level 3 on: some member lacks the entries after this one, so the log should keep them.
+	Wanted uint64 `protobuf:"varint,135,opt,name=wanted,proto3" json:"wanted,omitempty"`
 	// On an append: it only tells of the commit index, and wants no answer unless it is rejected.
 	Announcement bool `protobuf:"varint,16,opt,name=announcement,proto3" json:"announcement,omitempty"`
 	// On a heartbeat: it only asks whether its sender still leads, for this round of fresh reads. On the response: it does.
@@ -413,6 +415,13 @@ func (x *Message) GetOutage() bool {
 		return x.Outage
 	}
 	return false
+}
+
+func (x *Message) GetWanted() uint64 {
+	if x != nil {
+		return x.Wanted
+	}
+	return 0
 }
 
 func (x *Message) GetAnnouncement() bool {
@@ -2046,7 +2055,7 @@ const file_consensuspb_consensus_proto_rawDesc = "" +
 	"\x06number\x18\x03 \x01(\x06R\x06number\"H\n" +
 	"\x06Starts\x12\x10\n" +
 	"\x03own\x18\x01 \x01(\x06R\x03own\x12,\n" +
-	"\x05peers\x18\x02 \x03(\v2\x16.varve.consensus.StartR\x05peers\"\xc7\x05\n" +
+	"\x05peers\x18\x02 \x03(\v2\x16.varve.consensus.StartR\x05peers\"\xe0\x05\n" +
 	"\aMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x06R\x04from\x12\x0e\n" +
@@ -2067,7 +2076,8 @@ const file_consensuspb_consensus_proto_rawDesc = "" +
 	"\rtrouble_ticks\x18\x0f \x01(\x04R\ftroubleTicks\x12\x1c\n" +
 	"\tlag_ticks\x18\x93\x02 \x01(\x04R\blagTicks\x12\x13\n" +
 	"\x04full\x18\xb3\x03 \x01(\bR\x04full\x12\x16\n" +
-	"\x06outage\x18\x13 \x01(\bR\x06outage\x12\"\n" +
+	"\x06outage\x18\x13 \x01(\bR\x06outage\x12\x17\n" +
+	"\x06wanted\x18\x87\x01 \x01(\x04R\x06wanted\x12\"\n" +
 	"\fannouncement\x18\x10 \x01(\bR\fannouncement\x12\x14\n" +
 	"\x05round\x18\x12 \x01(\x04R\x05round\x12)\n" +
 	"\x04sums\x18\x11 \x01(\v2\x15.varve.consensus.SumsR\x04sums\x12,\n" +

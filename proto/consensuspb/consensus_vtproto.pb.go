@@ -112,6 +112,7 @@ func (m *Message) CloneVT() *Message {
 	r.LagTicks = m.LagTicks
 	r.Full = m.Full
 	r.Outage = m.Outage
+	r.Wanted = m.Wanted
 	r.Announcement = m.Announcement
 	r.Round = m.Round
 	r.Sums = m.Sums.CloneVT()
@@ -903,6 +904,13 @@ func (m *Message) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x11
 		i--
 		dAtA[i] = 0x98
+	}
+	if m.Wanted != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Wanted))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xb8
 	}
 	if len(m.Starts) > 0 {
 		for iNdEx := len(m.Starts) - 1; iNdEx >= 0; iNdEx-- {
@@ -2760,6 +2768,9 @@ func (m *Message) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.Wanted != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Wanted))
+	}
 	if m.LagTicks != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LagTicks))
 	}
@@ -4206,6 +4217,25 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 135:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Wanted", wireType)
+			}
+			m.Wanted = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Wanted |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 275:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LagTicks", wireType)
