@@ -79,8 +79,8 @@ type Config struct {
 	KeptLogBytes int64
 	// SpareBytes, if set, says how much of the disk is free beyond its reserve. It must not block.
 	SpareBytes func() int64
-	// Level, if set, returns the cluster's. It must not block.
-	Level func() uint32
+	// AtLevelThree reports whether every node knows the messages and files of that level. It must not block, and nil means that they do.
+	AtLevelThree func() bool
 	// MustExist says that a host has been opened here before, so that a blank Dir is a loss and not a beginning.
 	MustExist bool
 	// Heal has Open set a damaged log and tables aside, where it would fail. It keeps a small file beside Dir.

@@ -19,7 +19,6 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus/raftlog"
-	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 )
 
@@ -91,8 +90,8 @@ func (c Config) withDefaults() Config {
 	if c.SpareBytes == nil {
 		c.SpareBytes = func() int64 { return math.MaxInt64 }
 	}
-	if c.Level == nil {
-		c.Level = func() uint32 { return level.Newest }
+	if c.AtLevelThree == nil {
+		c.AtLevelThree = func() bool { return true }
 	}
 	return c
 }

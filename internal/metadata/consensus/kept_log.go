@@ -7,7 +7,6 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus/raftlog"
-	"github.com/tidewater-imaging/varve/internal/metadata/level"
 )
 
 // A follower that reboots should cost what it has missed, and not a copy of all its rows. So the log keeps the entries that any
@@ -31,9 +30,6 @@ type keptLog struct {
 	bytes    atomic.Int64
 	reviewAt time.Time
 }
-
-// atLevelThree reports whether every node knows the messages and rows of that level.
-func (h *Host) atLevelThree() bool { return h.config.Level() >= level.Three }
 
 func (h *Host) keepsLog() bool { return h.config.KeptLogBytes > 0 }
 
@@ -62,7 +58,7 @@ func (r *replica) missedAfter(f *follower, p tracker.Progress, first uint64) uin
 
 // toldWanted is what a heartbeat says of that.
 func (r *replica) toldWanted() uint64 {
-	if wanted := r.wanted.Load(); wanted != 0 && r.host.keepsLog() && r.host.atLevelThree() {
+	if wanted := r.wanted.Load(); wanted != 0 && r.host.keepsLog() && r.host.config.AtLevelThree() {
 		return wanted
 	}
 	return 0

@@ -26,6 +26,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
@@ -133,8 +134,8 @@ func Open(c Config) (*Server, error) {
 		Uptime: &s.uptime, Outage: s.stopClock, Stages: c.Stages,
 		FS: c.FS, Dir: c.Dir, Net: c.Net, Log: c.Log, Tick: c.Tick, Beat: c.Beat, MaxLogBytes: c.MaxLogBytes, Open: s.openMachine,
 		KeptLogBytes: c.KeptLogBytes, SpareBytes: func() int64 { return s.room.spareBytes(c.ReserveBytes) },
-		Level: func() uint32 { return c.Maps.Map().ClusterLevel() },
-		Heal:  true, CompareEvery: c.CompareEvery, ScrubEvery: c.ScrubEvery,
+		AtLevelThree: func() bool { return c.Maps.Map().ClusterLevel() >= level.Three },
+		Heal:         true, CompareEvery: c.CompareEvery, ScrubEvery: c.ScrubEvery,
 		Parts: schema.Parts(), Unordered: schema.Unordered(), MemoryBytes: c.MemoryBytes,
 		MustExist: c.MustExist, Recovering: c.Recovering, Directory: c.Directory,
 	})

@@ -78,6 +78,7 @@ const (
 	lifeTickMs     = 100
 	advanceEveryMs = 500
 	swapBytes      = 512 << 10
+	oddStride      = 0x9e3779b97f
 )
 
 func TestExpiryKeepsPaceWithTwentyThousandCommitsASecondInSmallPiecesAndFewRows(t *testing.T) {
@@ -202,9 +203,11 @@ type life struct {
 	spaces  []*lifeSpace
 	nowMs   uint64
 	commits int
-	costs   map[string]*cost
-	making  time.Duration
-	mallocs uint64
+	// newFiles counts the paths that have been added, so that none is drawn twice.
+	newFiles int
+	costs    map[string]*cost
+	making   time.Duration
+	mallocs  uint64
 }
 
 // lifeSpace is a namespace, as its jobs know it, and the entries that are on their way to it.
@@ -314,7 +317,8 @@ func (l *life) publish(n *lifeSpace) {
 		for range 1 + l.IntN(l.mostFiles) {
 			file, version := l.zipf(l.files, 0.6), uint64(0)
 			if l.IntN(5) == 0 || files[file] {
-				file = l.files + l.IntN(1<<40)
+				l.newFiles++
+				file = l.files + l.newFiles*oddStride%(1<<40)
 			} else if version = n.versions[file]; !loses {
 				n.versions[file] = n.head + 1
 			}
