@@ -141,6 +141,11 @@ func (p *Publish) findDoubted(piece *pb.Commit) (err error) {
 func (p *Publish) confirmSources(r *request, changes []*pb.Change) (unread bool, _ error) {
 	var reusing []*pb.Change
 	for _, c := range changes {
+		if c.GetObject().GetSlice() != nil {
+			// A copied part has just been read, and publishes nothing until its upload's completion has the stores read all its
+			// blocks. To ask now would have a block of 64 MiB read once more for each of its eight parts.
+			continue
+		}
 		if c.Reuse != pb.Reuse_REUSE_HINT {
 			reusing = append(reusing, &pb.Change{Change: &varvepb.Change{Path: c.Change.Path}, Blocks: c.Blocks})
 		} else if c.Change.GetCopy() != nil || c.Change.GetRestore() != nil {

@@ -84,7 +84,9 @@ type fetch struct {
 	data []byte
 	// probe says that it is only to be read, and not sent.
 	probe bool
-	done  chan error
+	// weight is what it has taken of the window.
+	weight int64
+	done   chan error
 }
 
 // weightOf counts a tiny piece as more than its bytes, and lets a block that has no slices pass.
@@ -118,7 +120,7 @@ func (d *Download) sendAhead(ctx context.Context, w io.Writer) (err error) {
 			stop(err)
 		}
 		d.giveBack(f.data)
-		a.window.Release(weightOf(len(f.data)))
+		a.window.Release(f.weight)
 	}
 	if err != nil {
 		return err
@@ -128,6 +130,10 @@ func (d *Download) sendAhead(ctx context.Context, w io.Writer) (err error) {
 
 // startSlices cuts a piece where its block's slices end.
 func (a *readAhead) startSlices(ctx context.Context, rest piece) error {
+	started, err := a.startAcross(ctx, rest)
+	if started || err != nil {
+		return err
+	}
 	if err := a.startProbes(ctx, rest); err != nil {
 		return err
 	}
@@ -173,11 +179,15 @@ func (a *readAhead) start(ctx context.Context, p piece, probe bool) error {
 	if err != nil {
 		return err
 	}
-	f := fetch{data, probe, make(chan error, 1)}
+	a.launch(fetch{data: data, probe: probe, weight: weightOf(p.bytes)}, func() error { return a.read(ctx, p, data) })
+	return nil
+}
+
+func (a *readAhead) launch(f fetch, read func() error) {
+	f.done = make(chan error, 1)
 	a.fetches <- f
 	a.fetching.Go(func() error {
-		f.done <- a.read(ctx, p, data)
+		f.done <- read()
 		return nil
 	})
-	return nil
 }
