@@ -96,21 +96,19 @@ func (a *app) commit(ctx context.Context, c *client.Client, to client.Address, b
 	if err != nil {
 		return err
 	}
-	var what string
-	if b.bytes > 0 {
-		what = fmt.Sprintf(": %s, %s", count(len(b.changes), "file"), formatBytes(b.bytes))
+	return a.printOutcome(outcome, to.Namespace, outcome, describeUpload(len(b.changes), b.bytes))
+}
+
+func describeUpload(files int, bytes int64) string {
+	if bytes == 0 {
+		return ""
 	}
-	return a.printOutcome(outcome, to.Namespace, outcome, what)
+	return fmt.Sprintf(": %s, %s", count(files, "file"), formatBytes(bytes))
 }
 
 func (a *app) publish(ctx context.Context, c *client.Client, to client.Address, b batch, f *commitFlags) (client.Outcome, error) {
 	for i, change := range b.changes {
-		switch {
-		case f.ifAbsent:
-			b.changes[i] = change.IfAbsent()
-		case f.ifVersion != nil:
-			b.changes[i] = change.IfVersion(*f.ifVersion)
-		}
+		b.changes[i] = f.conditional(change)
 	}
 	bar := a.startProgress("publishing")
 	defer bar.finish()
@@ -126,6 +124,16 @@ func (a *app) publish(ctx context.Context, c *client.Client, to client.Address, 
 		return t.Publish(ctx, b.changes, options)
 	}
 	return c.Publish(ctx, to.Namespace, b.changes, options)
+}
+
+func (f *commitFlags) conditional(change client.Change) client.Change {
+	switch {
+	case f.ifAbsent:
+		return change.IfAbsent()
+	case f.ifVersion != nil:
+		return change.IfVersion(*f.ifVersion)
+	}
+	return change
 }
 
 // uploadName is the same for a repeat, and tells a reader of `varve txn ls` whose upload it is.

@@ -148,22 +148,3 @@ func inFolder(dir, within string) string {
 	}
 	return strings.TrimSuffix(dir, "/") + "/" + within
 }
-
-// walkFolder is filepath.WalkDir by inFolder, and tells each visit its path within dir. It follows dir itself if that is
-// a link, and no other. `folder` is "" or ends in "/". One that cannot be listed is visited again, with the error.
-func walkFolder(dir, folder string, visit func(within string, entry fs.DirEntry, err error) error) error {
-	entries, err := os.ReadDir(inFolder(dir, folder))
-	if err != nil {
-		return visit(strings.TrimSuffix(folder, "/"), nil, err)
-	}
-	for _, entry := range entries {
-		err := visit(folder+entry.Name(), entry, nil)
-		if err == nil && entry.IsDir() {
-			err = walkFolder(dir, folder+entry.Name()+"/", visit)
-		}
-		if err != nil && !errors.Is(err, filepath.SkipDir) {
-			return err
-		}
-	}
-	return nil
-}

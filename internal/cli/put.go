@@ -22,10 +22,11 @@ const shortInputBytes = 4 << 20
 type putter struct {
 	commitFlags
 	selection
+	// It has either files of this machine, or a batch of one stream.
+	files plan
 	batch
 	contentType string
 	metadata    map[string]string
-	sources     []client.Source
 }
 
 func (a *app) putCommand() *cobra.Command {
@@ -40,6 +41,7 @@ func (a *app) putCommand() *cobra.Command {
 				return err
 			}
 			defer keepAlive(ctx, c, to)()
+			defer p.files.close()
 			if args[0] == "-" {
 				err = p.addInput(ctx, a.stdin, to)
 			} else {
@@ -48,10 +50,10 @@ func (a *app) putCommand() *cobra.Command {
 			if err != nil {
 				return localError(err)
 			}
-			if err := a.healParts(ctx, c, to.Namespace, p.sources, &p.commitFlags); err != nil {
-				return err
+			if p.files.count == 0 {
+				return a.commit(ctx, c, to, p.batch, &p.commitFlags)
 			}
-			return a.commit(ctx, c, to, p.batch, &p.commitFlags)
+			return a.putFiles(ctx, c, to, &p)
 		})
 	command.Long = `Publish a file, standard input, or with -r the contents of a folder, as one atomic commit.
 An ADDRESS that ends in "/" takes the file's own name. A large put that is cut off goes on where it stopped, if it is repeated.
@@ -68,10 +70,21 @@ and a name that cannot be a path are all reported, and then nothing is published
 	return command
 }
 
-func (p *putter) add(to string, source client.Source, size int64, a attributes) {
+func (a *app) putFiles(ctx context.Context, c *client.Client, to client.Address, p *putter) error {
+	if err := a.healFrom(ctx, c, to.Namespace, &p.files, &p.commitFlags); err != nil {
+		return err
+	}
+	changeOf := func(s step) client.Change { return p.change(s.path, s.source(), s.attributes) }
+	outcome, err := a.publishPlan(ctx, c, to, &p.files, changeOf, &p.commitFlags)
+	if err != nil {
+		return err
+	}
+	return a.printOutcome(outcome, to.Namespace, outcome, describeUpload(p.files.count, p.files.bytes))
+}
+
+func (p *putter) change(to string, source client.Source, a attributes) client.Change {
 	contentType := cmp.Or(p.contentType, client.ContentTypeOf(to))
-	p.changes = append(p.changes, client.Put(to, source).WithContentType(contentType).WithMetadata(a.with(p.metadata)))
-	p.sources, p.bytes = append(p.sources, source), p.bytes+size
+	return client.Put(to, source).WithContentType(contentType).WithMetadata(a.with(p.metadata))
 }
 
 func (p *putter) addLocal(ctx context.Context, local string, to client.Address) error {
@@ -82,7 +95,7 @@ func (p *putter) addLocal(ctx context.Context, local string, to client.Address) 
 	case info.IsDir() && !p.recursive:
 		return invalid("%s is a folder: use -r to publish what is in it", local)
 	case info.IsDir():
-		if err := p.walkLocal(ctx, local, asFolder(to).Path, p.addFile); err != nil || len(p.changes) > 0 {
+		if err := p.walkLocal(ctx, local, asFolder(to).Path, p.addFile); err != nil || p.files.count > 0 {
 			return err
 		}
 		return invalid("%s holds no files to publish", local)
@@ -107,7 +120,7 @@ func (p *putter) addLocal(ctx context.Context, local string, to client.Address) 
 	return p.addStream(ctx, pipe, to.Path)
 }
 
-func (p *putter) addFile(file localFile) { p.add(file.path, file.source(), file.size, file.attributes) }
+func (p *putter) addFile(file localFile) { p.files.add(step{localFile: file}) }
 
 func (p *putter) addInput(ctx context.Context, stdin io.Reader, to client.Address) error {
 	if p.recursive || isFolder(to.Path) || p.checkUnused() != nil {
@@ -132,9 +145,9 @@ func (p *putter) addStream(ctx context.Context, r io.Reader, to string) error {
 		return err
 	}
 	if start.Len() < shortInputBytes {
-		p.add(to, client.Bytes(start.Bytes()), int64(start.Len()), attributes{})
+		p.batch = batch{[]client.Change{p.change(to, client.Bytes(start.Bytes()), attributes{})}, int64(start.Len())}
 	} else {
-		p.add(to, client.Stream(-1, io.MultiReader(&start, r)), 0, attributes{})
+		p.changes = []client.Change{p.change(to, client.Stream(-1, io.MultiReader(&start, r)), attributes{})}
 	}
 	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"iter"
 	"os"
 	"slices"
 	"strings"
@@ -23,21 +24,21 @@ type syncer struct {
 	selection
 	delete, dryRun bool
 
-	// unmatched holds, by path, the local files that the listing has not shown yet.
-	unmatched map[string]localFile
+	// local has the files of this machine, in the order of their paths.
+	local plan
 	// lost holds the files that cannot be read, and so are sent even if their hashes match.
 	lost map[writtenFile]bool
 	// heal is given the local files before that is looked up.
-	heal func([]client.Source) error
+	heal func(*plan) error
 	// lacks has the last word before a path is deleted.
 	lacks func(path string) (bool, error)
 
 	// fetched has the local paths that a sync downwards has counted.
 	fetched sync.Map
 
-	mu sync.Mutex
-	batch
-	report syncReport
+	mu      sync.Mutex
+	changes plan
+	report  syncReport
 }
 
 // syncReport is the result of a sync. If it wrote nothing, its version is the one that was compared.
@@ -80,7 +81,8 @@ func (a *app) syncCommand() *cobra.Command {
 			if err := names.CheckFolder(to.Path); err != nil {
 				return err
 			}
-			s.heal = func(sources []client.Source) error { return a.healParts(ctx, c, to.Namespace, sources, &s.commitFlags) }
+			s.heal = func(files *plan) error { return a.healFrom(ctx, c, to.Namespace, files, &s.commitFlags) }
+			defer s.changes.close()
 			bar := a.startProgress("comparing")
 			err = s.compare(ctx, c, args[0], to, bar)
 			bar.finish()
@@ -120,15 +122,16 @@ func (a *app) finishSync(ctx context.Context, c *client.Client, to client.Addres
 		return err
 	case earlier.Replayed:
 		return a.printOutcome(syncReport{Outcome: earlier}, to.Namespace, earlier, "")
-	case len(s.changes) == 0 && ifHead != nil && *ifHead != r.Version:
+	case s.changes.count == 0 && ifHead != nil && *ifHead != r.Version:
 		conflict := errs.New(errs.Conflict, "the head is version %d, not %d", r.Version, *ifHead)
 		conflict.Head = r.Version
 		return conflict
-	case len(s.changes) == 0:
+	case s.changes.count == 0:
 		return a.print(r, func(p page) { p.line("nothing differs in %s; nothing was written", count(r.Unchanged, "file")) })
 	}
-	slices.SortFunc(s.changes, func(x, y client.Change) int { return strings.Compare(x.Path(), y.Path()) })
-	if r.Outcome, err = a.publish(ctx, c, to, s.batch, &s.commitFlags); err != nil {
+	slices.SortFunc(s.changes.held, func(x, y step) int { return strings.Compare(x.path, y.path) })
+	r.Outcome, err = a.publishPlan(ctx, c, to, &s.changes, s.changeOf, &s.commitFlags)
+	if err != nil {
 		return err
 	}
 	if r.Changed = !r.Replayed; r.Replayed {
@@ -157,15 +160,16 @@ func (s *syncer) compare(ctx context.Context, c *client.Client, dir string, to c
 			return err
 		}
 	}
-	s.unmatched, s.report.Transaction = map[string]localFile{}, to.Ref
+	s.report.Transaction = to.Ref
+	defer s.local.close()
 	asked := to
 	to, release := hold(ctx, c, to)
 	defer release()
-	if err := s.walkLocal(ctx, dir, to.Path, func(file localFile) { s.unmatched[file.path] = file }); err != nil {
+	if err := s.walkLocal(ctx, dir, to.Path, func(file localFile) { s.local.add(step{localFile: file}) }); err != nil {
 		return err
 	}
 	s.lacks = func(path string) (bool, error) { return s.isAbsent(ctx, dir, strings.TrimPrefix(path, to.Path)) }
-	if s.delete && len(s.unmatched) == 0 {
+	if s.delete && s.local.count == 0 {
 		return invalid("%s holds no files to publish, and may be a volume that is not mounted; to delete all of %s, use rm -r", dir, asked)
 	}
 	ns, err := c.GetNamespace(ctx, to.Namespace)
@@ -180,30 +184,12 @@ func (s *syncer) compare(ctx context.Context, c *client.Client, dir string, to c
 	if err := s.findLost(ctx, c, asked); err != nil {
 		return err
 	}
-	for page, err := range c.Pages(ctx, to, client.ListOptions{Recursive: true, Blocks: true, Metadata: true, Limit: pageFiles}) {
-		if err == nil {
-			s.report.Version = page.At
-			page.Files = slices.DeleteFunc(page.Files, func(file client.File) bool { return !s.takes(strings.TrimPrefix(file.Path, to.Path)) })
-			err = s.comparePage(ctx, page.Files, int64(ns.Settings.BlockSize), bar)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	for _, local := range s.unmatched {
-		s.note(s.ifStill(put(local, local.source()), client.File{}), client.Difference{Kind: added, SizeAfter: local.size})
-	}
-	s.unmatched = nil
-	return nil
+	return s.compareAll(ctx, c, to, int64(ns.Settings.BlockSize), bar)
 }
 
 func (s *syncer) findLost(ctx context.Context, c *client.Client, at client.Address) (err error) {
 	if !s.dryRun {
-		sources := make([]client.Source, 0, len(s.unmatched))
-		for _, local := range s.unmatched {
-			sources = append(sources, local.source())
-		}
-		if err := s.heal(sources); err != nil {
+		if err := s.heal(&s.local); err != nil {
 			return err
 		}
 	}
@@ -211,13 +197,73 @@ func (s *syncer) findLost(ctx context.Context, c *client.Client, at client.Addre
 	return err
 }
 
-func (s *syncer) comparePage(ctx context.Context, files []client.File, blockSize int64, bar *progress) error {
+// compareAll goes through the listing and the local files side by side, since both are in the order of their paths.
+func (s *syncer) compareAll(ctx context.Context, c *client.Client, to client.Address, blockSize int64, bar *progress) error {
+	next, stop := iter.Pull2(s.local.steps())
+	defer stop()
+	locals := &localCursor{next: next, onlyHere: func(local localFile) {
+		s.note(step{localFile: local}, client.Difference{Kind: added, SizeAfter: local.size})
+	}}
+	locals.advance()
+	for page, err := range c.Pages(ctx, to, client.ListOptions{Recursive: true, Blocks: true, Metadata: true, Limit: pageFiles}) {
+		if err == nil {
+			s.report.Version = page.At
+			page.Files = slices.DeleteFunc(page.Files, func(file client.File) bool { return !s.takes(strings.TrimPrefix(file.Path, to.Path)) })
+			err = s.comparePage(ctx, locals, page.Files, blockSize, bar)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return locals.finish()
+}
+
+// localCursor finds the local file of each listed path. It passes those that the listing lacks to onlyHere.
+type localCursor struct {
+	next     func() (step, error, bool)
+	onlyHere func(localFile)
+	// current is the first that is left, if `more` is set.
+	current step
+	more    bool
+	sought  string
+	err     error
+}
+
+func (l *localCursor) advance() {
+	l.current, l.err, l.more = l.next()
+	l.more = l.more && l.err == nil
+}
+
+func (l *localCursor) find(path string) (local localFile, found bool, _ error) {
+	if path <= l.sought {
+		// Its file would have been passed, and so be taken for absent.
+		return local, false, invalid("the listing has %q after %q; nothing was applied", path, l.sought)
+	}
+	for l.sought = path; l.more && l.current.path < path; l.advance() {
+		l.onlyHere(l.current.localFile)
+	}
+	local, found = l.current.localFile, l.more && l.current.path == path
+	if found {
+		l.advance()
+	}
+	return local, found, l.err
+}
+
+func (l *localCursor) finish() error {
+	for ; l.more; l.advance() {
+		l.onlyHere(l.current.localFile)
+	}
+	return l.err
+}
+
+func (s *syncer) comparePage(ctx context.Context, locals *localCursor, files []client.File, blockSize int64, bar *progress) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(parallelFiles)
 	for _, remote := range files {
-		local, found := s.unmatched[remote.Path]
-		delete(s.unmatched, remote.Path)
+		local, found, err := locals.find(remote.Path)
 		switch {
+		case err != nil:
+			return cmp.Or(group.Wait(), err)
 		case found:
 			group.Go(func() error {
 				defer bar.done.Add(local.size)
@@ -227,7 +273,7 @@ func (s *syncer) comparePage(ctx context.Context, files []client.File, blockSize
 			if absent, err := s.lacks(remote.Path); err != nil {
 				return cmp.Or(group.Wait(), err)
 			} else if absent {
-				s.note(s.ifStill(client.Delete(remote.Path), remote), client.Difference{Kind: deleted, SizeBefore: remote.Size})
+				s.note(step{localFile{path: remote.Path}, true, remote.Stamp()}, client.Difference{Kind: deleted, SizeBefore: remote.Size})
 			}
 		}
 	}
@@ -235,21 +281,24 @@ func (s *syncer) comparePage(ctx context.Context, files []client.File, blockSize
 }
 
 func (s *syncer) compareFile(ctx context.Context, local localFile, remote client.File, blockSize int64) error {
-	source := local.source()
 	if local.size == remote.Size {
-		blocks, err := source.BlocksLike(ctx, remote.Blocks)
+		blocks, err := local.source().BlocksLike(ctx, remote.Blocks)
 		if err != nil {
-			return errs.New(client.Code(err), "cannot read %q: %s", local.name, messageOf(err))
+			return local.explain(err)
 		}
 		if sameBlocks(blocks, remote.Blocks) && local.kind == attributesIn(remote.Metadata).kind && s.keepEqual(remote) {
 			return nil
 		}
-		if !slices.ContainsFunc(blocks[:max(0, len(blocks)-1)], func(b client.Block) bool { return b.Size != blockSize }) {
-			source = source.WithBlocks(blocks)
+		if isEven(blocks, blockSize) {
+			local.blocks = blocks
 		}
 	}
-	s.note(s.ifStill(put(local, source), remote), client.Difference{Kind: modified, SizeBefore: remote.Size, SizeAfter: local.size})
+	s.note(step{localFile: local, listed: remote.Stamp()}, client.Difference{Kind: modified, SizeBefore: remote.Size, SizeAfter: local.size})
 	return nil
+}
+
+func isEven(blocks []client.Block, blockSize int64) bool {
+	return !slices.ContainsFunc(blocks[:max(0, len(blocks)-1)], func(b client.Block) bool { return b.Size != blockSize })
 }
 
 // keepEqual counts a file that has the local one's content, and reports whether it can be left alone.
@@ -264,24 +313,25 @@ func (s *syncer) keepEqual(remote client.File) bool {
 	return true
 }
 
-func put(local localFile, source client.Source) client.Change {
-	return client.Put(local.path, source).WithMetadata(local.with(nil))
-}
-
-// ifStill keeps a change from undoing a write that the listing did not show.
-func (s *syncer) ifStill(change client.Change, listed client.File) client.Change {
-	if s.report.Transaction != "" {
-		return change.IfSeen(listed)
+// changeOf has a condition, which keeps it from undoing a write that the listing did not show.
+func (s *syncer) changeOf(planned step) client.Change {
+	change := client.Delete(planned.path)
+	if !planned.deletes {
+		change = client.Put(planned.path, planned.source()).WithMetadata(planned.with(nil))
 	}
-	return change.IfVersion(listed.Version)
+	if s.report.Transaction != "" {
+		return change.IfStamp(planned.listed)
+	}
+	return change.IfVersion(planned.listed.Version)
 }
 
-func (s *syncer) note(change client.Change, d client.Difference) {
-	d.Path = change.Path()
-	if s.count(d); !s.dryRun {
+func (s *syncer) note(planned step, d client.Difference) {
+	d.Path = planned.path
+	s.count(d)
+	if !s.dryRun {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		s.changes, s.bytes = append(s.changes, change), s.bytes+d.SizeAfter
+		s.changes.add(planned)
 	}
 }
 
