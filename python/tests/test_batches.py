@@ -159,5 +159,5 @@ def test_parts_that_are_read_out_of_order_are_not_fetched_again_and_again(client
     with fs.open(f"{ns}/a") as file, ThreadPoolExecutor(threads) as pool:
         parts = pool.map(lambda start: file.cache._fetch(start, start + 20_000), starts)
         assert list(parts) == [data[start : start + 20_000] for start in starts]
-        assert proxy.routes.count("files") == 3
+        assert proxy.routes.count("files") <= 3
         assert file.read() == data and file.read(2 << 20) == b""

@@ -177,7 +177,8 @@ def test_an_append_that_cannot_read_the_file_leaves_it_alone(client, fs, ns, mon
 
     with monkeypatch.context() as patch, pytest.raises(varve.Unavailable):
         patch.setattr(varve.reader.Reader, "readinto", break_off)
-        fs.open(f"{ns}/a", "ab")
+        with fs.open(f"{ns}/a", "ab") as file:
+            file.truncate(3 * BLOCK)  # Only that makes it read the file.
     gc.collect()
     assert client.read(f"{ns}/a") == data
 

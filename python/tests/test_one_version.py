@@ -249,5 +249,5 @@ def test_an_append_outlasts_the_version_that_it_began_at(client: Client, proxy: 
     client.put(f"{(ns := new_namespace(client, keep_versions=1))}/log", OLD)
     proxy.next["files"].append(expire_and_pass_on)
     with through(client, proxy).open(f"{ns}/log", "ab") as file:
-        file.write(NEW)
-    assert not proxy.next["files"] and client.read(f"{ns}/log") == OLD + NEW
+        file.write(added := NEW * 64)  # So much takes the old block in, which must then be read.
+    assert not proxy.next["files"] and client.read(f"{ns}/log") == OLD + added

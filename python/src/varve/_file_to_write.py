@@ -2,6 +2,7 @@
 
 import io
 import os
+import shutil
 import tempfile
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
@@ -10,10 +11,18 @@ from typing import Any
 from fsspec.compression import compr
 from fsspec.core import OpenFile, OpenFiles, PickleableTextIOWrapper
 
+from ._appends import Appended
 from ._sources import SPOOL_BYTES
 from ._unwinding import HandedOver
 from ._writers import Writer
 from .errors import Invalid
+from .reader import Reader
+
+Spool = tempfile.SpooledTemporaryFile[bytes]
+
+
+def _new_spool() -> Spool:
+    return tempfile.SpooledTemporaryFile(SPOOL_BYTES)
 
 
 class FileToWrite(io.BufferedIOBase):
@@ -22,8 +31,27 @@ class FileToWrite(io.BufferedIOBase):
     def __init__(self, path: str, mode: str, publish: Callable[[Any], None], deferred: bool) -> None:
         self.path, self.mode, self._deferred = path, mode, deferred
         self._publish: Callable[[Any], None] | None = publish
-        self._spool = tempfile.SpooledTemporaryFile(SPOOL_BYTES)  # noqa: SIM115
+        self._spool: Spool | Appended = _new_spool()
         self._varve_writer = Writer(path)
+
+    def follow(self, old: Reader, block_bytes: Callable[[], int]) -> None:
+        """Makes it begin with a stored file, before anything is written."""
+        self._spool.close()
+        self._spool = Appended(old, _new_spool(), block_bytes)
+
+    def _whole_spool(self) -> Spool:
+        """Fetches the stored bytes, for a writer who would cut into them."""
+        if not isinstance(self._spool, Appended):
+            return self._spool
+        with self._spool as appended:
+            self._spool = whole = _new_spool()
+            appended.seek(0)
+            try:
+                shutil.copyfileobj(appended, whole)
+            except BaseException:
+                self.discard()  # A part of them must not pass for all.
+                raise
+        return whole
 
     def writable(self) -> bool:
         return True
@@ -48,10 +76,11 @@ class FileToWrite(io.BufferedIOBase):
         position = self.tell()
         size = position if size is None else size
         with self._changing():
-            if size > self._spool.seek(0, os.SEEK_END):  # In memory it would not grow.
-                self._spool.rollover()
-            self._spool.seek(position)
-            self._spool.truncate(size)
+            spool = self._whole_spool()
+            if size > spool.seek(0, os.SEEK_END):  # In memory it would not grow.
+                spool.rollover()
+            spool.seek(position)
+            spool.truncate(size)
         return size
 
     @contextmanager

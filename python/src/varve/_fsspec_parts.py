@@ -17,7 +17,7 @@ from ._publish import commit_options
 from .address import Address
 from .client import Client
 from .errors import Denied, Invalid
-from .reader import Download, Found, look_up, staying_on_failure
+from .reader import Download, Found, look_up, staying_on_failure, stream_of
 from .records import File
 from .transactions import OnConflict, Transaction
 
@@ -52,46 +52,70 @@ class _RecentBlocks(fsspec.caching.BaseCache):
     """Keeps the last few blocks that small reads have touched. DuckDB reads one open file out of order, from many threads
     at once, and fsspec's own read-ahead would fetch a megabyte for each of them."""
 
-    _KEPT = 4
+    _KEPT_BYTES, _LEAST_KEPT = 4 << 20, 4
     #: The end of a file is a block by itself, since many readers want only its footer.
     _TAIL_BYTES = 64 << 10
 
-    def __init__(self, blocksize: int, fetcher: Callable[[int, int], bytes], size: int) -> None:
-        super().__init__(blocksize, fetcher, size)
+    def __init__(self, blocksize: int, fetcher: Callable[[int, int], bytes], size: int, most_bytes: int | None = None) -> None:
+        # A file that is kept whole may as well come in few requests.
+        super().__init__(min(blocksize, most_bytes) if most_bytes and size > self._KEPT_BYTES else blocksize, fetcher, size)
         self._blocks: dict[int, bytes] = {}  # By their starts, the last used last.
+        self._fetched_end = 0
         self._locks: dict[int, threading.Lock] = {}  # By process, since a fork would copy one that is held.
 
     def _fetch(self, start: int, end: int) -> bytes:
-        if (end := min(end, self.size)) - start >= self.blocksize:
-            return bytes(self.fetcher(start, end))
-        data = b""
+        end, data = min(end, self.size), b""
         with self._locks.setdefault(os.getpid(), threading.Lock()):
             while start < end and (part := self._from_one_block(start, end)):
                 data, start = data + part, start + len(part)
+        if start < end:
+            self._fetched_end = end
+            data += self.fetcher(start, end)
         return data
 
     def _from_one_block(self, start: int, end: int) -> bytes:
-        tail = self.size - self._TAIL_BYTES if self.size > max(self.blocksize, self._TAIL_BYTES) else self.size
-        first = tail if start >= tail else start - start % self.blocksize
-        last = self.size if start >= tail else min(first + self.blocksize, tail)
-        self._blocks[first] = self._blocks.pop(first, b"") or self.fetcher(first, last)
-        if len(self._blocks) > self._KEPT:
+        """Returns nothing if the range is long, and is best fetched as it is."""
+        first = next((at for at, block in reversed(self._blocks.items()) if at <= start < at + len(block)), None)
+        if first is not None:
+            block = self._blocks.pop(first)
+        elif end - start >= self.blocksize:
+            return b""
+        else:
+            first, self._fetched_end = self._block_around(start)
+            block = self.fetcher(first, self._fetched_end)
+        self._blocks[first] = block
+        if len(self._blocks) > max(self._LEAST_KEPT, self._KEPT_BYTES // self.blocksize):
             del self._blocks[next(iter(self._blocks))]
-        return self._blocks[first][start - first : end - first]
+        return block[start - first : end - first]
+
+    def _block_around(self, start: int) -> tuple[int, int]:
+        """A reader who reads on gets the very next bytes, so that its stream goes on."""
+        if self.size <= self.blocksize:
+            return 0, self.size
+        if start == self._fetched_end and start % self.blocksize:
+            return start, min(start + self.blocksize, self.size)
+        tail = max(self.size - self._TAIL_BYTES, 0)
+        first = start - start % self.blocksize
+        return (tail, self.size) if start >= tail else (first, min(first + self.blocksize, tail))
 
 
 class FileToRead(fsspec.spec.AbstractBufferedFile):
     """It keeps the contents that the file had when it was opened."""
 
     DEFAULT_BLOCK_SIZE = 1 << 20
+    #: What a small read of a large file fetches, unless the caller has named a block size.
+    _HOP_BYTES = 128 << 10
 
     def __init__(self, fs: Any, path: str, address: Address, seen: tuple[File, Found] | None = None, **options: Any) -> None:
         self.closed = True  # If the file is not found, there is nothing to close.
         self._address, (self._file, self._found) = address, seen or look_up(fs.client._session, address)
+        self._stream, self._streaming = stream_of(fs.client._session, self._found, self._file.size), threading.Lock()
+        named_size = options.get("block_size") not in (None, "default", self.DEFAULT_BLOCK_SIZE)
+        recent_blocks = partial(_RecentBlocks, most_bytes=None if named_size else self._HOP_BYTES)
         kind, settings = options.pop("cache_type", "parts"), options.pop("cache_options", None) or {}
         # The caches that fsspec makes may read by the path, and that of "parts" comes filled with what was read so.
         super().__init__(fs, path, "rb", **{**options, "cache_type": "none", "size": self._file.size})
-        self.use_cache(_RecentBlocks if kind == "parts" else partial(fsspec.caching.caches[kind], **settings))
+        self.use_cache(recent_blocks if kind == "parts" else partial(fsspec.caching.caches[kind], **settings))
         self.details, self.etag = {**describe(address, self._file), "name": path}, self._file.etag
 
     def use_cache(self, make: Callable[..., Any]) -> None:
@@ -114,7 +138,19 @@ class FileToRead(fsspec.spec.AbstractBufferedFile):
         return _reopen, (self.fs, self.path, self._address, (self._file, self._found), self.blocksize, self.loc)
 
     def _fetch_range(self, start: int, end: int) -> bytes:
-        return b"".join(Download(self.fs.client._session, self._found, start, min(end, self.size)).chunks())
+        """One thread at a time has the stream. The others do not wait for it."""
+        end = max(start, min(end, self.size))
+        if not self._streaming.acquire(blocking=False):
+            return b"".join(Download(self.fs.client._session, self._found, start, end).chunks())
+        try:
+            return self._stream.read(start, end)
+        finally:
+            self._streaming.release()
+
+    def close(self) -> None:
+        if not self.closed and self._streaming.acquire(blocking=False):
+            self._stream.hang_up()
+        super().close()
 
 
 def _reopen(fs: Any, path: str, address: Address, seen: tuple[File, Found], block_size: int, position: int) -> FileToRead:

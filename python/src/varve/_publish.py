@@ -18,7 +18,7 @@ from ._transport import PROTOBUF, Exchange
 from ._turns import Turns
 from .address import Address
 from .changes import Copy, Put, Restore
-from .errors import Full
+from .errors import Full, Unavailable
 from .records import Outcome
 
 # How long an upload trusts its own count of logged time. A stale ID would cost the whole upload again.
@@ -76,9 +76,12 @@ class Publish:
         try:
             return self._attempt(url, write)
         except Failure as failure:
+            # A gateway of an earlier release knows no append, and so gets the whole file.
+            if "Put has an unknown field" in str(failure.error) and any(item.appends for item in self._items):
+                failure.error, failure.send_bytes = Unavailable(str(failure.error)), True
             if failure.send_bytes:
                 self._count(self._size - sum(item.size for item in self._items))
-                self._take([replace(item, known={}) for item in self._items])
+                self._take([replace(item, known={}, appends=False) for item in self._items])
             raise
 
     def _headers(self) -> dict[str, str]:
@@ -146,7 +149,7 @@ class Publish:
 
     def _changes(self) -> Iterator[bytes]:
         for item in self._items:
-            yield _wire.change_part(item.change, item.size)
+            yield _wire.change_part(item.change, item.size, item.appends)
             if not isinstance(item.change, Put):
                 continue
             crc = start = 0

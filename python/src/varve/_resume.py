@@ -12,6 +12,7 @@ from contextlib import ExitStack, contextmanager
 from functools import partial
 
 from ._batches import in_batches
+from ._connection import CHUNK_BYTES
 from ._leases import Lease
 from ._publish import Publish
 from ._session import Session
@@ -23,6 +24,9 @@ from .transfers import SHARE_BYTES, Transfer, split
 
 #: The least that is worth hashing first, and the extra requests.
 RESUMED_BYTES = 32 << 20
+#: The least that is worth hashing first, and two questions, in the hope of not sending it.
+SKIPPED_BYTES = 4 << 20
+_HASHERS = 4
 
 # What is in flight is lost with the process, so it is kept to this fraction of the upload, unless one block is more.
 _IN_FLIGHT_FRACTION = 12
@@ -37,8 +41,9 @@ _Block = tuple[str, int]
 @contextmanager
 def sent_ahead(session: Session, to: Address, items: list[Item], protection: str, transfer: Transfer) -> Iterator[list[Item]]:
     """Gives the items with the blocks marked that need not be sent. If the `with` block fails, they stay held for a repeat."""
-    if sum(item.size for item in items) < RESUMED_BYTES or _is_limited(session, to):
-        yield items
+    little = sum(item.unsent_bytes() for item in items) < RESUMED_BYTES
+    if little or any(item.appends for item in items) or _is_limited(session, to):
+        yield skipping(session, to, items, protection, transfer)
         return
     name = _name_of(items)
     with ExitStack() as renewals:
@@ -62,6 +67,25 @@ def sent_ahead(session: Session, to: Address, items: list[Item], protection: str
         yield hashed
         if holder and not to.in_transaction:
             holder.abandon()
+
+
+def skipping(session: Session, to: Address, items: list[Item], protection: str, transfer: Transfer) -> list[Item]:
+    """Marks the blocks that the namespace has. The publish sends the others itself."""
+    large = [item for item in items if item.size >= CHUNK_BYTES and not item.appends]
+    if sum(item.size for item in large) >= SKIPPED_BYTES and not _is_limited(session, to):
+        helpers = Transfer(session, 0, None, _HASHERS)
+        hashed = _hash(session, to, large, helpers)
+        missing = _find_missing(session, to, hashed, protection, helpers)
+        for item in hashed:
+            item.known = {start: block for start, block in item.known.items() if block not in missing}
+        marked = dict(zip(map(id, large), hashed, strict=True))
+        items = [marked.get(id(item), item) for item in items]
+    transfer.count(sum(item.size - item.unsent_bytes() for item in items))
+    return items
+
+
+def block_bytes_of(session: Session, at: Address) -> int:
+    return int(session.query(at.namespace, "GetNamespace", {"name": at.namespace})["settings"]["block_size"])
 
 
 def write_into(session: Session, to: Address, items: Sequence[Item], protection: str, transfer: Transfer) -> None:
@@ -111,7 +135,7 @@ def _earlier_holder(session: Session, to: Address, name: str) -> Lease | None:
 
 
 def _hash(session: Session, to: Address, items: Sequence[Item], transfer: Transfer) -> list[Item]:
-    block_bytes = int(session.query(to.namespace, "GetNamespace", {"name": to.namespace})["settings"]["block_size"])
+    block_bytes = block_bytes_of(session, to)
     hashed = [Item(item.change, item.size, item.read, dict.fromkeys(range(0, item.size, block_bytes), ("", 0))) for item in items]
 
     def hash_blocks(blocks: list[tuple[Item, int, int]]) -> None:

@@ -18,6 +18,7 @@ from typing import IO, Any, NoReturn
 
 import google_crc32c
 
+from ._appends import Appended
 from ._connection import CHUNK_BYTES
 from .changes import Change, Put
 from .errors import Invalid, VarveError
@@ -53,6 +54,8 @@ class Item:
     known: dict[int, tuple[str, int]] = field(default_factory=dict)
     #: It is a part of a file, which goes on beyond it.
     is_section: bool = False
+    #: Its known blocks are those of the file that it adds to, and need not be cut as a new file's would.
+    appends: bool = False
 
     def chunks(self, start: int = 0, end: int | None = None) -> Iterator[bytes]:
         end = self.size if end is None else end
@@ -97,6 +100,9 @@ def _raise_unreadable(change: Change, error: OSError) -> NoReturn:
 def _item(put: Put, content: Any, spools: ExitStack, opened: _Opened) -> Item:
     if isinstance(content, str):
         raise TypeError(f"the content of {put.path!r} is a str: encode it, or give a local file as a Path")
+    if isinstance(content, Appended):
+        read = partial(_file_chunks, content, lock=threading.Lock(), seen=None)
+        return Item(put, content.seek(0, os.SEEK_END), read, content.known(), appends=True)
     if isinstance(content, os.PathLike):
         status = os.stat(content)
         if stat.S_ISREG(status.st_mode):
@@ -220,7 +226,7 @@ def _path_chunks(path: str, seen: os.stat_result, start: int) -> Iterator[bytes]
         os.close(fd)
 
 
-def _file_chunks(file: IO[bytes], start: int, lock: threading.Lock, seen: os.stat_result | None) -> Iterator[bytes]:
+def _file_chunks(file: IO[bytes] | Appended, start: int, lock: threading.Lock, seen: os.stat_result | None) -> Iterator[bytes]:
     while True:
         with lock:
             file.seek(start)

@@ -13,13 +13,13 @@ from .changes import Change, Copy, Delete, Put, Restore
 from .errors import Invalid
 
 
-def change_part(change: Change, size: int) -> bytes:
+def change_part(change: Change, size: int, appends: bool = False) -> bytes:
     fields = _text(1, change.path)
     match change:
         case Put():
             metadata, headers = _pairs(2, change.metadata), _pairs(601, change.s3_headers)
             content_type = content_type_of(change.path) if change.content_type is None else change.content_type
-            fields += _bytes(3, _text(1, content_type) + metadata + _number(4, size) + headers)
+            fields += _bytes(3, _text(1, content_type) + metadata + _number(4, size) + headers + _number(165, appends or None))
         case Delete():
             fields += _number(2, change.recursive) + _bytes(4, _number(1, change.missing_ok))
         case Copy():

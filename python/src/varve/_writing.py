@@ -9,7 +9,7 @@ from typing import Literal
 from ._leases import Lease
 from ._publish import Publish, commit_options
 from ._reading import Reading, Where
-from ._resume import sent_ahead, write_into
+from ._resume import sent_ahead, skipping, write_into
 from ._revert import revert
 from ._sources import prepare
 from ._trees import local_files, local_path
@@ -35,14 +35,15 @@ class Writing(Reading):
         protection: Protection = "",
         workers: int = 1,
         # With resume, a repeat after a cut at half moves under 60% of the bytes; its speed was not measured. It is off because
-        # it reads the sources twice (journal 85). Turn it on for large uploads that may be cut off.
+        # it opens a transaction, and has little in flight (journal 85). Turn it on for large uploads that may be cut off.
         resume: bool = False,
         progress: Progress | None = None,
     ) -> Outcome:
         """Makes one version out of all the changes, or does nothing. At a branch's or transaction's address it writes into that.
 
         Once a commit with `key` has succeeded, the same key gives the same version again, from any process.
-        With `resume`, or several `workers`, a large publish sends only what the namespace lacks, and so can be resumed.
+        Of large files it sends only the blocks that the namespace lacks. With `resume`, or several `workers`, a repeat of one
+        that was cut off goes on where it stopped.
         """
         to, options = Address.parse(namespace), commit_options(message, author, key, if_head)
         if to.path or to.ref and (options or not (to.in_transaction or to.named)):
@@ -56,7 +57,7 @@ class Writing(Reading):
             with (
                 sent_ahead(self._session, to, items, protection, transfer)
                 if resume or workers > 1
-                else nullcontext(items) as rest
+                else nullcontext(skipping(self._session, to, items, protection, transfer)) as rest
             ):
                 if not to.ref:
                     return Publish(self._session, to, rest, options, transfer.count).run(protection)

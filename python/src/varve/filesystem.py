@@ -50,7 +50,9 @@ from ._patterns import (
     only_names,
     pattern_of,
 )
+from ._ranges import Read, ranges_of, read_all
 from ._reading import LONGEST_PAGE
+from ._resume import block_bytes_of
 from ._trees import check_folder, entered
 from ._walks import Walker
 from ._writers import raise_if_dropped
@@ -255,14 +257,23 @@ class VarveFileSystem(AbstractFileSystem):
         return self.client.stat(self._locate(path)).etag
 
     def cat_file(self, path: str, start: int | None = None, end: int | None = None, **_: Any) -> bytes:
+        return self._plan_read(path, start, end)()
+
+    def _plan_read(self, path: str, start: int | None, end: int | None) -> Read:
+        """Does all that depends on the bulk call, and leaves the fetching to any thread."""
         check_no_folder_read(path)
-        at = self._locate(path)
-        if self._call is None or not self._takes_changing(self._call, at):
-            whole = self._call is not None and not start and end is None and self._read_ahead(self._call, path, at).take(at.path)
-            return whole.data if whole else self.client.read(at, start or 0, end)
-        with self._call.looks.reading(at):
-            file, found = self._call.looks.stat(at)
-            return b"".join(Download(self.client._session, found, *slice(start, end).indices(file.size)[:2]).chunks())
+        at, call = self._locate(path), self._call
+        if call is None or not self._takes_changing(call, at):
+            whole = call is not None and not start and end is None and self._read_ahead(call, path, at).take(at.path)
+            return partial(bytes, whole.data) if whole else partial(self.client.read, at, start or 0, end)
+        with call.looks.reading(at):
+            file, found = call.looks.stat(at)
+
+        def read() -> bytes:
+            with call.looks.reading(at):
+                return b"".join(Download(self.client._session, found, *slice(start, end).indices(file.size)[:2]).chunks())
+
+        return read
 
     def cat(self, path: Any, recursive: bool = False, on_error: str = "raise", **options: Any) -> Any:
         if is_one(path) and not recursive and not may_be_pattern(self._strip_protocol(path)):
@@ -270,8 +281,12 @@ class VarveFileSystem(AbstractFileSystem):
         path = list(path) if isinstance(path, Iterator) else path  # It may be read again.
         return self._read_together(path, partial(super().cat, path, recursive, on_error, **options))
 
-    def cat_ranges(self, paths: Any, *arguments: Any, **options: Any) -> Any:
-        return self._read_together(paths, partial(super().cat_ranges, paths, *arguments, **options))
+    def cat_ranges(self, paths: Any, starts: Any, ends: Any, max_gap: Any = None, on_error: str = "return", **_: Any) -> Any:
+        """fsspec's own reads one after another."""
+        if max_gap is not None:
+            raise NotImplementedError("cat_ranges does not join ranges; use fsspec.utils.merge_offset_ranges")
+        ranges = ranges_of(paths, starts, ends)
+        return self._read_together(paths, partial(read_all, self._plan_read, ranges, keep_errors=on_error == "return"))
 
     def get(
         self,
@@ -587,11 +602,7 @@ class VarveFileSystem(AbstractFileSystem):
 
         file = FileToWrite(path, mode, publish, deferred=not autocommit)
         if old is not None:
-            try:
-                shutil.copyfileobj(old, file)
-            except BaseException:
-                file.discard()
-                raise
+            file.follow(old.detach(), partial(block_bytes_of, self.client._session, at))
         return file
 
     def start_transaction(self) -> Any:

@@ -13,6 +13,7 @@ from ._connection import CHUNK_BYTES, SMALL_BYTES
 from ._gateways import Failure
 from ._same import HEADER, same_for
 from ._session import Session
+from ._streams import Stream
 from .address import Address
 from .errors import Conflict, Invalid, NotFound, Unavailable
 from .records import Blocks, File, blocks_of
@@ -133,14 +134,18 @@ def _escape(path: str) -> str:
         raise Invalid(f"{path!r} is not UTF-8") from None
 
 
+def stream_of(session: Session, found: Found, size: int) -> Stream:
+    return Stream(lambda start, end: Download(session, found, start, end).chunks(), size)
+
+
 class Reader(io.RawIOBase):
-    """A file as it was when it was opened. It streams from its position, and a seek starts another request."""
+    """A file as it was when it was opened. It asks for little after a seek, and streams once it is read on."""
 
     def __init__(self, session: Session, address: Address) -> None:
-        self._session, self._position, self._pid = session, 0, os.getpid()
-        self._chunks: Generator[bytes, None, None] | None = None
-        self._rest = memoryview(b"")
-        self.file, self._found = look_up(session, address)
+        self._position = 0
+        self._stream: Stream | None = None
+        self.file, found = look_up(session, address)
+        self.blocks, self._stream = found.blocks, stream_of(session, found, self.file.size)
 
     def readable(self) -> bool:
         return True
@@ -155,37 +160,33 @@ class Reader(io.RawIOBase):
         position = offset + (0, self._position, self.file.size)[whence]
         if position < 0:
             raise Invalid(f"cannot seek to {position}")
-        if position != self._position:
-            self._hang_up()
         self._position = position
         return position
 
     def readinto(self, buffer: Any) -> int:
-        if self.closed:
-            raise Invalid("the file is closed")
-        if self._pid != os.getpid():
-            self._hang_up()
-        if not self._rest:
-            # It is put back only if it has not failed, or the next read would take its end for the file's.
-            chunks = self._chunks or Download(self._session, self._found, self._position, self.file.size).chunks()
-            self._chunks = None
-            self._rest, self._chunks = memoryview(next(chunks, b"")), chunks
         into = memoryview(buffer).cast("B")
-        count = min(len(into), len(self._rest))
-        into[:count], self._rest = self._rest[:count], self._rest[count:]
-        self._position += count
-        if self._position >= self.file.size:
-            self._hang_up()  # Even an empty view keeps its chunk in memory.
-        return count
+        # A buffered reader asks for the end of a long read by itself. And most who begin at the start go on.
+        expected = len(into) + (io.DEFAULT_BUFFER_SIZE if self._position else SMALL_BYTES)
+        taken = self._open_stream().take(self._position, len(into), expected)
+        into[: len(taken)] = taken
+        self._position += len(taken)
+        return len(taken)
+
+    def readall(self) -> bytes:
+        data = self._open_stream().read(self._position, max(self._position, self.file.size))
+        self._position += len(data)
+        return data
+
+    def _open_stream(self) -> Stream:
+        if self._stream is None:
+            raise Invalid("the file is closed")
+        return self._stream
 
     def close(self) -> None:
-        self._hang_up()
+        if self._stream is not None:
+            self._stream.hang_up()
+        self._stream = None
         super().close()
-
-    def _hang_up(self) -> None:
-        if self._chunks is not None:
-            self._chunks.close()
-        self._chunks, self._rest, self._pid = None, memoryview(b""), os.getpid()
 
 
 def staying_on_failure(read: Callable[..., T]) -> Callable[..., T]:
