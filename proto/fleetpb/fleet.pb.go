@@ -347,8 +347,13 @@ type Report struct {
 	SlowSeconds uint32 `protobuf:"varint,220,opt,name=slow_seconds,json=slowSeconds,proto3" json:"slow_seconds,omitempty"`
 	// Groups that it leads, and has failed to reach better notaries for.
 	LackingNotaries []uint64 `protobuf:"fixed64,221,rep,packed,name=lacking_notaries,json=lackingNotaries,proto3" json:"lacking_notaries,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Each is unset if the node lacks that role, or has not run for long enough to tell.
+	MetaFilling  *Filling `protobuf:"bytes,120,opt,name=meta_filling,json=metaFilling,proto3" json:"meta_filling,omitempty"`
+	StoreFilling *Filling `protobuf:"bytes,121,opt,name=store_filling,json=storeFilling,proto3" json:"store_filling,omitempty"`
+	// The few of its replicas' namespaces that grow most.
+	Growing       []*Growing `protobuf:"bytes,122,rep,name=growing,proto3" json:"growing,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -528,6 +533,149 @@ func (x *Report) GetLackingNotaries() []uint64 {
 	return nil
 }
 
+func (x *Report) GetMetaFilling() *Filling {
+	if x != nil {
+		return x.MetaFilling
+	}
+	return nil
+}
+
+func (x *Report) GetStoreFilling() *Filling {
+	if x != nil {
+		return x.StoreFilling
+	}
+	return nil
+}
+
+func (x *Report) GetGrowing() []*Growing {
+	if x != nil {
+		return x.Growing
+	}
+	return nil
+}
+
+// Filling is the room that a role has left, and how fast it has lately used that up.
+type Filling struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	FreeBytes      uint64                 `protobuf:"varint,1,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
+	BytesPerSecond float64                `protobuf:"fixed64,2,opt,name=bytes_per_second,json=bytesPerSecond,proto3" json:"bytes_per_second,omitempty"`
+	// It has been watched for long enough to warn by.
+	Settled       bool `protobuf:"varint,3,opt,name=settled,proto3" json:"settled,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Filling) Reset() {
+	*x = Filling{}
+	mi := &file_fleetpb_fleet_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Filling) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Filling) ProtoMessage() {}
+
+func (x *Filling) ProtoReflect() protoreflect.Message {
+	mi := &file_fleetpb_fleet_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Filling.ProtoReflect.Descriptor instead.
+func (*Filling) Descriptor() ([]byte, []int) {
+	return file_fleetpb_fleet_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Filling) GetFreeBytes() uint64 {
+	if x != nil {
+		return x.FreeBytes
+	}
+	return 0
+}
+
+func (x *Filling) GetBytesPerSecond() float64 {
+	if x != nil {
+		return x.BytesPerSecond
+	}
+	return 0
+}
+
+func (x *Filling) GetSettled() bool {
+	if x != nil {
+		return x.Settled
+	}
+	return false
+}
+
+type Growing struct {
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	Group               uint64                 `protobuf:"fixed64,1,opt,name=group,proto3" json:"group,omitempty"`
+	MetaBytesPerSecond  float64                `protobuf:"fixed64,2,opt,name=meta_bytes_per_second,json=metaBytesPerSecond,proto3" json:"meta_bytes_per_second,omitempty"`
+	StoreBytesPerSecond float64                `protobuf:"fixed64,3,opt,name=store_bytes_per_second,json=storeBytesPerSecond,proto3" json:"store_bytes_per_second,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *Growing) Reset() {
+	*x = Growing{}
+	mi := &file_fleetpb_fleet_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Growing) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Growing) ProtoMessage() {}
+
+func (x *Growing) ProtoReflect() protoreflect.Message {
+	mi := &file_fleetpb_fleet_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Growing.ProtoReflect.Descriptor instead.
+func (*Growing) Descriptor() ([]byte, []int) {
+	return file_fleetpb_fleet_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Growing) GetGroup() uint64 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *Growing) GetMetaBytesPerSecond() float64 {
+	if x != nil {
+		return x.MetaBytesPerSecond
+	}
+	return 0
+}
+
+func (x *Growing) GetStoreBytesPerSecond() float64 {
+	if x != nil {
+		return x.StoreBytesPerSecond
+	}
+	return 0
+}
+
 // Pace times a round trip, and tells a node how slow a peer is.
 type Pace struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -548,7 +696,7 @@ type Pace struct {
 
 func (x *Pace) Reset() {
 	*x = Pace{}
-	mi := &file_fleetpb_fleet_proto_msgTypes[5]
+	mi := &file_fleetpb_fleet_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -560,7 +708,7 @@ func (x *Pace) String() string {
 func (*Pace) ProtoMessage() {}
 
 func (x *Pace) ProtoReflect() protoreflect.Message {
-	mi := &file_fleetpb_fleet_proto_msgTypes[5]
+	mi := &file_fleetpb_fleet_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -573,7 +721,7 @@ func (x *Pace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pace.ProtoReflect.Descriptor instead.
 func (*Pace) Descriptor() ([]byte, []int) {
-	return file_fleetpb_fleet_proto_rawDescGZIP(), []int{5}
+	return file_fleetpb_fleet_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Pace) GetWorried() bool {
@@ -631,7 +779,7 @@ type Formats struct {
 
 func (x *Formats) Reset() {
 	*x = Formats{}
-	mi := &file_fleetpb_fleet_proto_msgTypes[6]
+	mi := &file_fleetpb_fleet_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -643,7 +791,7 @@ func (x *Formats) String() string {
 func (*Formats) ProtoMessage() {}
 
 func (x *Formats) ProtoReflect() protoreflect.Message {
-	mi := &file_fleetpb_fleet_proto_msgTypes[6]
+	mi := &file_fleetpb_fleet_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -656,7 +804,7 @@ func (x *Formats) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Formats.ProtoReflect.Descriptor instead.
 func (*Formats) Descriptor() ([]byte, []int) {
-	return file_fleetpb_fleet_proto_rawDescGZIP(), []int{6}
+	return file_fleetpb_fleet_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Formats) GetData() uint32 {
@@ -697,7 +845,7 @@ type Survey struct {
 
 func (x *Survey) Reset() {
 	*x = Survey{}
-	mi := &file_fleetpb_fleet_proto_msgTypes[7]
+	mi := &file_fleetpb_fleet_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -709,7 +857,7 @@ func (x *Survey) String() string {
 func (*Survey) ProtoMessage() {}
 
 func (x *Survey) ProtoReflect() protoreflect.Message {
-	mi := &file_fleetpb_fleet_proto_msgTypes[7]
+	mi := &file_fleetpb_fleet_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -722,7 +870,7 @@ func (x *Survey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survey.ProtoReflect.Descriptor instead.
 func (*Survey) Descriptor() ([]byte, []int) {
-	return file_fleetpb_fleet_proto_rawDescGZIP(), []int{7}
+	return file_fleetpb_fleet_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Survey) GetGroup() uint64 {
@@ -799,7 +947,7 @@ type Remains struct {
 
 func (x *Remains) Reset() {
 	*x = Remains{}
-	mi := &file_fleetpb_fleet_proto_msgTypes[8]
+	mi := &file_fleetpb_fleet_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -811,7 +959,7 @@ func (x *Remains) String() string {
 func (*Remains) ProtoMessage() {}
 
 func (x *Remains) ProtoReflect() protoreflect.Message {
-	mi := &file_fleetpb_fleet_proto_msgTypes[8]
+	mi := &file_fleetpb_fleet_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -824,7 +972,7 @@ func (x *Remains) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remains.ProtoReflect.Descriptor instead.
 func (*Remains) Descriptor() ([]byte, []int) {
-	return file_fleetpb_fleet_proto_rawDescGZIP(), []int{8}
+	return file_fleetpb_fleet_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Remains) GetReplica() uint64 {
@@ -961,7 +1109,7 @@ type LevelQuery struct {
 
 func (x *LevelQuery) Reset() {
 	*x = LevelQuery{}
-	mi := &file_fleetpb_fleet_proto_msgTypes[9]
+	mi := &file_fleetpb_fleet_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -973,7 +1121,7 @@ func (x *LevelQuery) String() string {
 func (*LevelQuery) ProtoMessage() {}
 
 func (x *LevelQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_fleetpb_fleet_proto_msgTypes[9]
+	mi := &file_fleetpb_fleet_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -986,7 +1134,7 @@ func (x *LevelQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LevelQuery.ProtoReflect.Descriptor instead.
 func (*LevelQuery) Descriptor() ([]byte, []int) {
-	return file_fleetpb_fleet_proto_rawDescGZIP(), []int{9}
+	return file_fleetpb_fleet_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LevelQuery) GetRequire() uint32 {
@@ -1022,7 +1170,7 @@ type LevelSurvey struct {
 
 func (x *LevelSurvey) Reset() {
 	*x = LevelSurvey{}
-	mi := &file_fleetpb_fleet_proto_msgTypes[10]
+	mi := &file_fleetpb_fleet_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1034,7 +1182,7 @@ func (x *LevelSurvey) String() string {
 func (*LevelSurvey) ProtoMessage() {}
 
 func (x *LevelSurvey) ProtoReflect() protoreflect.Message {
-	mi := &file_fleetpb_fleet_proto_msgTypes[10]
+	mi := &file_fleetpb_fleet_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1047,7 +1195,7 @@ func (x *LevelSurvey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LevelSurvey.ProtoReflect.Descriptor instead.
 func (*LevelSurvey) Descriptor() ([]byte, []int) {
-	return file_fleetpb_fleet_proto_rawDescGZIP(), []int{10}
+	return file_fleetpb_fleet_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LevelSurvey) GetReplicas() []*ReplicaLevel {
@@ -1078,7 +1226,7 @@ type ReplicaLevel struct {
 
 func (x *ReplicaLevel) Reset() {
 	*x = ReplicaLevel{}
-	mi := &file_fleetpb_fleet_proto_msgTypes[11]
+	mi := &file_fleetpb_fleet_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1090,7 +1238,7 @@ func (x *ReplicaLevel) String() string {
 func (*ReplicaLevel) ProtoMessage() {}
 
 func (x *ReplicaLevel) ProtoReflect() protoreflect.Message {
-	mi := &file_fleetpb_fleet_proto_msgTypes[11]
+	mi := &file_fleetpb_fleet_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1103,7 +1251,7 @@ func (x *ReplicaLevel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaLevel.ProtoReflect.Descriptor instead.
 func (*ReplicaLevel) Descriptor() ([]byte, []int) {
-	return file_fleetpb_fleet_proto_rawDescGZIP(), []int{11}
+	return file_fleetpb_fleet_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReplicaLevel) GetGroup() uint64 {
@@ -1144,7 +1292,7 @@ type Reach struct {
 
 func (x *Reach) Reset() {
 	*x = Reach{}
-	mi := &file_fleetpb_fleet_proto_msgTypes[12]
+	mi := &file_fleetpb_fleet_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1156,7 +1304,7 @@ func (x *Reach) String() string {
 func (*Reach) ProtoMessage() {}
 
 func (x *Reach) ProtoReflect() protoreflect.Message {
-	mi := &file_fleetpb_fleet_proto_msgTypes[12]
+	mi := &file_fleetpb_fleet_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1169,7 +1317,7 @@ func (x *Reach) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reach.ProtoReflect.Descriptor instead.
 func (*Reach) Descriptor() ([]byte, []int) {
-	return file_fleetpb_fleet_proto_rawDescGZIP(), []int{12}
+	return file_fleetpb_fleet_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Reach) GetDisks() []uint32 {
@@ -1206,7 +1354,8 @@ const file_fleetpb_fleet_proto_rawDesc = "" +
 	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\x12)\n" +
 	"\x05below\x18\x04 \x03(\v2\x13.varve.fleet.BranchR\x05below\"8\n" +
 	"\aReports\x12-\n" +
-	"\areports\x18\x01 \x03(\v2\x13.varve.fleet.ReportR\areports\"\x8e\t\n" +
+	"\areports\x18\x01 \x03(\v2\x13.varve.fleet.ReportR\areports\"\xb2\n" +
+	"\n" +
 	"\x06Report\x12\x13\n" +
 	"\x04node\x18\xe6\x01 \x01(\rR\x04node\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12!\n" +
@@ -1231,7 +1380,10 @@ const file_fleetpb_fleet_proto_rawDesc = "" +
 	"\x0ebackups_behind\x18\x8d\x01 \x03(\x06R\rbackupsBehind\x12&\n" +
 	"\x0ewithout_backup\x18\x8e\x01 \x01(\rR\rwithoutBackup\x12\"\n" +
 	"\fslow_seconds\x18\xdc\x01 \x01(\rR\vslowSeconds\x12*\n" +
-	"\x10lacking_notaries\x18\xdd\x01 \x03(\x06R\x0flackingNotaries\x1aD\n" +
+	"\x10lacking_notaries\x18\xdd\x01 \x03(\x06R\x0flackingNotaries\x127\n" +
+	"\fmeta_filling\x18x \x01(\v2\x14.varve.fleet.FillingR\vmetaFilling\x129\n" +
+	"\rstore_filling\x18y \x01(\v2\x14.varve.fleet.FillingR\fstoreFilling\x12.\n" +
+	"\agrowing\x18z \x03(\v2\x14.varve.fleet.GrowingR\agrowing\x1aD\n" +
 	"\x16RequestsPerSecondEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1aD\n" +
@@ -1240,7 +1392,16 @@ const file_fleetpb_fleet_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\x1aB\n" +
 	"\x14WritesPerSecondEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xd2\x01\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"l\n" +
+	"\aFilling\x12\x1d\n" +
+	"\n" +
+	"free_bytes\x18\x01 \x01(\x04R\tfreeBytes\x12(\n" +
+	"\x10bytes_per_second\x18\x02 \x01(\x01R\x0ebytesPerSecond\x12\x18\n" +
+	"\asettled\x18\x03 \x01(\bR\asettled\"\x87\x01\n" +
+	"\aGrowing\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\x06R\x05group\x121\n" +
+	"\x15meta_bytes_per_second\x18\x02 \x01(\x01R\x12metaBytesPerSecond\x123\n" +
+	"\x16store_bytes_per_second\x18\x03 \x01(\x01R\x13storeBytesPerSecond\"\xd2\x01\n" +
 	"\x04Pace\x12\x18\n" +
 	"\aworried\x18\x01 \x01(\bR\aworried\x12\x1b\n" +
 	"\tdelays_us\x18\x02 \x03(\rR\bdelaysUs\x12\x19\n" +
@@ -1311,45 +1472,50 @@ func file_fleetpb_fleet_proto_rawDescGZIP() []byte {
 	return file_fleetpb_fleet_proto_rawDescData
 }
 
-var file_fleetpb_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_fleetpb_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_fleetpb_fleet_proto_goTypes = []any{
 	(*Replicas)(nil),            // 0: varve.fleet.Replicas
 	(*Replica)(nil),             // 1: varve.fleet.Replica
 	(*Branch)(nil),              // 2: varve.fleet.Branch
 	(*Reports)(nil),             // 3: varve.fleet.Reports
 	(*Report)(nil),              // 4: varve.fleet.Report
-	(*Pace)(nil),                // 5: varve.fleet.Pace
-	(*Formats)(nil),             // 6: varve.fleet.Formats
-	(*Survey)(nil),              // 7: varve.fleet.Survey
-	(*Remains)(nil),             // 8: varve.fleet.Remains
-	(*LevelQuery)(nil),          // 9: varve.fleet.LevelQuery
-	(*LevelSurvey)(nil),         // 10: varve.fleet.LevelSurvey
-	(*ReplicaLevel)(nil),        // 11: varve.fleet.ReplicaLevel
-	(*Reach)(nil),               // 12: varve.fleet.Reach
-	nil,                         // 13: varve.fleet.Report.RequestsPerSecondEntry
-	nil,                         // 14: varve.fleet.Report.RefusalsPerSecondEntry
-	nil,                         // 15: varve.fleet.Report.WritesPerSecondEntry
-	nil,                         // 16: varve.fleet.LevelSurvey.BackupBasesEntry
-	(*clusterpb.BackupEnd)(nil), // 17: varve.cluster.BackupEnd
-	(*clusterpb.Delta)(nil),     // 18: varve.cluster.Delta
+	(*Filling)(nil),             // 5: varve.fleet.Filling
+	(*Growing)(nil),             // 6: varve.fleet.Growing
+	(*Pace)(nil),                // 7: varve.fleet.Pace
+	(*Formats)(nil),             // 8: varve.fleet.Formats
+	(*Survey)(nil),              // 9: varve.fleet.Survey
+	(*Remains)(nil),             // 10: varve.fleet.Remains
+	(*LevelQuery)(nil),          // 11: varve.fleet.LevelQuery
+	(*LevelSurvey)(nil),         // 12: varve.fleet.LevelSurvey
+	(*ReplicaLevel)(nil),        // 13: varve.fleet.ReplicaLevel
+	(*Reach)(nil),               // 14: varve.fleet.Reach
+	nil,                         // 15: varve.fleet.Report.RequestsPerSecondEntry
+	nil,                         // 16: varve.fleet.Report.RefusalsPerSecondEntry
+	nil,                         // 17: varve.fleet.Report.WritesPerSecondEntry
+	nil,                         // 18: varve.fleet.LevelSurvey.BackupBasesEntry
+	(*clusterpb.BackupEnd)(nil), // 19: varve.cluster.BackupEnd
+	(*clusterpb.Delta)(nil),     // 20: varve.cluster.Delta
 }
 var file_fleetpb_fleet_proto_depIdxs = []int32{
 	1,  // 0: varve.fleet.Replicas.replicas:type_name -> varve.fleet.Replica
 	2,  // 1: varve.fleet.Branch.below:type_name -> varve.fleet.Branch
 	4,  // 2: varve.fleet.Reports.reports:type_name -> varve.fleet.Report
-	13, // 3: varve.fleet.Report.requests_per_second:type_name -> varve.fleet.Report.RequestsPerSecondEntry
-	14, // 4: varve.fleet.Report.refusals_per_second:type_name -> varve.fleet.Report.RefusalsPerSecondEntry
-	15, // 5: varve.fleet.Report.writes_per_second:type_name -> varve.fleet.Report.WritesPerSecondEntry
+	15, // 3: varve.fleet.Report.requests_per_second:type_name -> varve.fleet.Report.RequestsPerSecondEntry
+	16, // 4: varve.fleet.Report.refusals_per_second:type_name -> varve.fleet.Report.RefusalsPerSecondEntry
+	17, // 5: varve.fleet.Report.writes_per_second:type_name -> varve.fleet.Report.WritesPerSecondEntry
 	1,  // 6: varve.fleet.Report.leading:type_name -> varve.fleet.Replica
-	17, // 7: varve.fleet.Survey.backup:type_name -> varve.cluster.BackupEnd
-	18, // 8: varve.fleet.Remains.delta:type_name -> varve.cluster.Delta
-	11, // 9: varve.fleet.LevelSurvey.replicas:type_name -> varve.fleet.ReplicaLevel
-	16, // 10: varve.fleet.LevelSurvey.backup_bases:type_name -> varve.fleet.LevelSurvey.BackupBasesEntry
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	5,  // 7: varve.fleet.Report.meta_filling:type_name -> varve.fleet.Filling
+	5,  // 8: varve.fleet.Report.store_filling:type_name -> varve.fleet.Filling
+	6,  // 9: varve.fleet.Report.growing:type_name -> varve.fleet.Growing
+	19, // 10: varve.fleet.Survey.backup:type_name -> varve.cluster.BackupEnd
+	20, // 11: varve.fleet.Remains.delta:type_name -> varve.cluster.Delta
+	13, // 12: varve.fleet.LevelSurvey.replicas:type_name -> varve.fleet.ReplicaLevel
+	18, // 13: varve.fleet.LevelSurvey.backup_bases:type_name -> varve.fleet.LevelSurvey.BackupBasesEntry
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_fleetpb_fleet_proto_init() }
@@ -1357,14 +1523,14 @@ func file_fleetpb_fleet_proto_init() {
 	if File_fleetpb_fleet_proto != nil {
 		return
 	}
-	file_fleetpb_fleet_proto_msgTypes[5].OneofWrappers = []any{}
+	file_fleetpb_fleet_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fleetpb_fleet_proto_rawDesc), len(file_fleetpb_fleet_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -3120,6 +3120,7 @@ type Query struct {
 	//	*Query_Feed
 	//	*Query_FeedKeys
 	//	*Query_Review
+	//	*Query_MeasureHistory
 	Op isQuery_Op `protobuf_oneof:"op"`
 	// Nodes that ListLost takes as down, since they are silent and there is no root to mark them.
 	Unmarked      []uint32 `protobuf:"varint,570,rep,packed,name=unmarked,proto3" json:"unmarked,omitempty"`
@@ -3403,6 +3404,15 @@ func (x *Query) GetReview() *Review {
 	return nil
 }
 
+func (x *Query) GetMeasureHistory() *varvepb.MeasureHistoryRequest {
+	if x != nil {
+		if x, ok := x.Op.(*Query_MeasureHistory); ok {
+			return x.MeasureHistory
+		}
+	}
+	return nil
+}
+
 func (x *Query) GetUnmarked() []uint32 {
 	if x != nil {
 		return x.Unmarked
@@ -3514,6 +3524,10 @@ type Query_Review struct {
 	Review *Review `protobuf:"bytes,40,opt,name=review,proto3,oneof"`
 }
 
+type Query_MeasureHistory struct {
+	MeasureHistory *varvepb.MeasureHistoryRequest `protobuf:"bytes,120,opt,name=measure_history,json=measureHistory,proto3,oneof"`
+}
+
 func (*Query_Locate) isQuery_Op() {}
 
 func (*Query_List) isQuery_Op() {}
@@ -3563,6 +3577,8 @@ func (*Query_Feed) isQuery_Op() {}
 func (*Query_FeedKeys) isQuery_Op() {}
 
 func (*Query_Review) isQuery_Op() {}
+
+func (*Query_MeasureHistory) isQuery_Op() {}
 
 // Review asks for a page of the paths at which a transaction's commit would stop, from level 2 on. It is empty for the first.
 type Review struct {
@@ -5709,6 +5725,7 @@ type ListSnapshots struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	From          string                 `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
 	Removed       bool                   `protobuf:"varint,270,opt,name=removed,proto3" json:"removed,omitempty"`
+	WithFolders   bool                   `protobuf:"varint,120,opt,name=with_folders,json=withFolders,proto3" json:"with_folders,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5753,6 +5770,13 @@ func (x *ListSnapshots) GetFrom() string {
 func (x *ListSnapshots) GetRemoved() bool {
 	if x != nil {
 		return x.Removed
+	}
+	return false
+}
+
+func (x *ListSnapshots) GetWithFolders() bool {
+	if x != nil {
+		return x.WithFolders
 	}
 	return false
 }
@@ -5867,11 +5891,12 @@ type Answer struct {
 	// One for each of the first files of a LocateMany. `dated_version` is then the version that its ref names.
 	Many []*Located `protobuf:"bytes,100,rep,name=many,proto3" json:"many,omitempty"`
 	// The entry that must be backed up before the verdicts are given. It does not leave the replica.
-	ProvedAt      uint64                `protobuf:"varint,159,opt,name=proved_at,json=provedAt,proto3" json:"proved_at,omitempty"`
-	Awaited       *Awaited              `protobuf:"bytes,250,opt,name=awaited,proto3" json:"awaited,omitempty"`
-	Feed          *varvepb.FeedResponse `protobuf:"bytes,270,opt,name=feed,proto3" json:"feed,omitempty"`
-	UsedKeys      *varvepb.UsedKeys     `protobuf:"bytes,640,opt,name=used_keys,json=usedKeys,proto3" json:"used_keys,omitempty"`
-	Reviewed      *Reviewed             `protobuf:"bytes,40,opt,name=reviewed,proto3" json:"reviewed,omitempty"`
+	ProvedAt      uint64                          `protobuf:"varint,159,opt,name=proved_at,json=provedAt,proto3" json:"proved_at,omitempty"`
+	Awaited       *Awaited                        `protobuf:"bytes,250,opt,name=awaited,proto3" json:"awaited,omitempty"`
+	Feed          *varvepb.FeedResponse           `protobuf:"bytes,270,opt,name=feed,proto3" json:"feed,omitempty"`
+	UsedKeys      *varvepb.UsedKeys               `protobuf:"bytes,640,opt,name=used_keys,json=usedKeys,proto3" json:"used_keys,omitempty"`
+	Reviewed      *Reviewed                       `protobuf:"bytes,40,opt,name=reviewed,proto3" json:"reviewed,omitempty"`
+	History       *varvepb.MeasureHistoryResponse `protobuf:"bytes,120,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6158,6 +6183,13 @@ func (x *Answer) GetReviewed() *Reviewed {
 	return nil
 }
 
+func (x *Answer) GetHistory() *varvepb.MeasureHistoryResponse {
+	if x != nil {
+		return x.History
+	}
+	return nil
+}
+
 type Located struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	File  *varvepb.File          `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
@@ -6176,8 +6208,10 @@ type Located struct {
 	// If they were asked for: the other places of the first block.
 	PreviousCopies []*blockpb.Place `protobuf:"bytes,175,rep,name=previous_copies,json=previousCopies,proto3" json:"previous_copies,omitempty"`
 	// Only for a LocateMany: why this file was not found. No other field but `at` is then set.
-	Error         *varvepb.Error `protobuf:"bytes,100,opt,name=error,proto3" json:"error,omitempty"`
-	Unchanged     bool           `protobuf:"varint,101,opt,name=unchanged,proto3" json:"unchanged,omitempty"`
+	Error     *varvepb.Error `protobuf:"bytes,100,opt,name=error,proto3" json:"error,omitempty"`
+	Unchanged bool           `protobuf:"varint,101,opt,name=unchanged,proto3" json:"unchanged,omitempty"`
+	// It was read in a folder's snapshot, so `at` is no ref by which to read on.
+	OnlyFolder    bool `protobuf:"varint,120,opt,name=only_folder,json=onlyFolder,proto3" json:"only_folder,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6292,6 +6326,13 @@ func (x *Located) GetError() *varvepb.Error {
 func (x *Located) GetUnchanged() bool {
 	if x != nil {
 		return x.Unchanged
+	}
+	return false
+}
+
+func (x *Located) GetOnlyFolder() bool {
+	if x != nil {
+		return x.OnlyFolder
 	}
 	return false
 }
@@ -6937,7 +6978,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x06ranges\x18\x03 \x03(\rR\x06ranges\"G\n" +
 	"\aRefusal\x12\x12\n" +
 	"\x04pack\x18\x01 \x01(\rR\x04pack\x12(\n" +
-	"\x06scheme\x18\x02 \x01(\v2\x10.varve.v1.SchemeR\x06scheme\"\xf8\v\n" +
+	"\x06scheme\x18\x02 \x01(\v2\x10.varve.v1.SchemeR\x06scheme\"\xc4\f\n" +
 	"\x05Query\x12\x15\n" +
 	"\x05asker\x18\xe5\x05 \x01(\x06R\x05asker\x12\x10\n" +
 	"\x03ref\x18\x01 \x01(\tR\x03ref\x121\n" +
@@ -6969,7 +7010,8 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"locateMany\x12,\n" +
 	"\x04feed\x18\x8e\x02 \x01(\v2\x15.varve.v1.FeedRequestH\x00R\x04feed\x129\n" +
 	"\tfeed_keys\x18\x80\x05 \x01(\v2\x19.varve.v1.FeedKeysRequestH\x00R\bfeedKeys\x121\n" +
-	"\x06review\x18( \x01(\v2\x17.varve.namespace.ReviewH\x00R\x06review\x12\x1b\n" +
+	"\x06review\x18( \x01(\v2\x17.varve.namespace.ReviewH\x00R\x06review\x12J\n" +
+	"\x0fmeasure_history\x18x \x01(\v2\x1f.varve.v1.MeasureHistoryRequestH\x00R\x0emeasureHistory\x12\x1b\n" +
 	"\bunmarked\x18\xba\x04 \x03(\rR\bunmarkedB\x04\n" +
 	"\x02op\"\xb3\x01\n" +
 	"\x06Review\x123\n" +
@@ -7186,14 +7228,15 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x06stores\x18\x01 \x03(\v2\x1a.varve.namespace.InventoryR\x06stores\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\fR\x04next\"0\n" +
 	"\bDescribe\x12$\n" +
-	"\ronly_settings\x18\x8d\x04 \x01(\bR\fonlySettings\">\n" +
+	"\ronly_settings\x18\x8d\x04 \x01(\bR\fonlySettings\"a\n" +
 	"\rListSnapshots\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x19\n" +
-	"\aremoved\x18\x8e\x02 \x01(\bR\aremoved\"{\n" +
+	"\aremoved\x18\x8e\x02 \x01(\bR\aremoved\x12!\n" +
+	"\fwith_folders\x18x \x01(\bR\vwithFolders\"{\n" +
 	"\x06Census\x12.\n" +
 	"\x06stores\x18\x01 \x03(\v2\x16.varve.namespace.StoreR\x06stores\x12\x16\n" +
 	"\x06holder\x18\x03 \x01(\rR\x06holder\x12#\n" +
-	"\rdoubt_crashed\x18\x04 \x01(\bR\fdoubtCrashedJ\x04\b\x02\x10\x03\"\xff\f\n" +
+	"\rdoubt_crashed\x18\x04 \x01(\bR\fdoubtCrashedJ\x04\b\x02\x10\x03\"\xbb\r\n" +
 	"\x06Answer\x12%\n" +
 	"\x05error\x18\x01 \x01(\v2\x0f.varve.v1.ErrorR\x05error\x122\n" +
 	"\alocated\x18\x02 \x01(\v2\x18.varve.namespace.LocatedR\alocated\x120\n" +
@@ -7237,7 +7280,8 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\aawaited\x18\xfa\x01 \x01(\v2\x18.varve.namespace.AwaitedR\aawaited\x12+\n" +
 	"\x04feed\x18\x8e\x02 \x01(\v2\x16.varve.v1.FeedResponseR\x04feed\x120\n" +
 	"\tused_keys\x18\x80\x05 \x01(\v2\x12.varve.v1.UsedKeysR\busedKeys\x125\n" +
-	"\breviewed\x18( \x01(\v2\x19.varve.namespace.ReviewedR\breviewedJ\x04\bZ\x10[\"\xb8\x03\n" +
+	"\breviewed\x18( \x01(\v2\x19.varve.namespace.ReviewedR\breviewed\x12:\n" +
+	"\ahistory\x18x \x01(\v2 .varve.v1.MeasureHistoryResponseR\ahistoryJ\x04\bZ\x10[\"\xd9\x03\n" +
 	"\aLocated\x12\"\n" +
 	"\x04file\x18\x01 \x01(\v2\x0e.varve.v1.FileR\x04file\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x04R\x02at\x12\x16\n" +
@@ -7250,7 +7294,9 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x06blocks\x18\x0f \x03(\v2\x12.varve.block.BlockR\x06blocks\x12<\n" +
 	"\x0fprevious_copies\x18\xaf\x01 \x03(\v2\x12.varve.block.PlaceR\x0epreviousCopies\x12%\n" +
 	"\x05error\x18d \x01(\v2\x0f.varve.v1.ErrorR\x05error\x12\x1c\n" +
-	"\tunchanged\x18e \x01(\bR\tunchanged\"\x9a\x06\n" +
+	"\tunchanged\x18e \x01(\bR\tunchanged\x12\x1f\n" +
+	"\vonly_folder\x18x \x01(\bR\n" +
+	"onlyFolder\"\x9a\x06\n" +
 	"\aCounted\x12\x1a\n" +
 	"\bdegraded\x18\x01 \x01(\x04R\bdegraded\x12\x12\n" +
 	"\x04lost\x18\x02 \x01(\x04R\x04lost\x12\x12\n" +
@@ -7406,23 +7452,25 @@ var file_namespacepb_commands_proto_goTypes = []any{
 	(*ListUploads)(nil),                      // 99: varve.namespace.ListUploads
 	(*varvepb.FeedRequest)(nil),              // 100: varve.v1.FeedRequest
 	(*varvepb.FeedKeysRequest)(nil),          // 101: varve.v1.FeedKeysRequest
-	(*StagedCommit)(nil),                     // 102: varve.namespace.StagedCommit
-	(*varvepb.Contested)(nil),                // 103: varve.v1.Contested
-	(Detail)(0),                              // 104: varve.namespace.Detail
-	(*varvepb.ListResponse)(nil),             // 105: varve.v1.ListResponse
-	(*varvepb.Namespace)(nil),                // 106: varve.v1.Namespace
-	(*varvepb.ListSnapshotsResponse)(nil),    // 107: varve.v1.ListSnapshotsResponse
-	(*varvepb.LogResponse)(nil),              // 108: varve.v1.LogResponse
-	(*varvepb.DiffResponse)(nil),             // 109: varve.v1.DiffResponse
-	(*varvepb.ListTransactionsResponse)(nil), // 110: varve.v1.ListTransactionsResponse
-	(*blockpb.Place)(nil),                    // 111: varve.block.Place
-	(*varvepb.ListLostResponse)(nil),         // 112: varve.v1.ListLostResponse
-	(*Listing)(nil),                          // 113: varve.namespace.Listing
-	(*Key)(nil),                              // 114: varve.namespace.Key
-	(*varvepb.FeedResponse)(nil),             // 115: varve.v1.FeedResponse
-	(*varvepb.UsedKeys)(nil),                 // 116: varve.v1.UsedKeys
-	(*varvepb.File)(nil),                     // 117: varve.v1.File
-	(*varvepb.OpenTransactions)(nil),         // 118: varve.v1.OpenTransactions
+	(*varvepb.MeasureHistoryRequest)(nil),    // 102: varve.v1.MeasureHistoryRequest
+	(*StagedCommit)(nil),                     // 103: varve.namespace.StagedCommit
+	(*varvepb.Contested)(nil),                // 104: varve.v1.Contested
+	(Detail)(0),                              // 105: varve.namespace.Detail
+	(*varvepb.ListResponse)(nil),             // 106: varve.v1.ListResponse
+	(*varvepb.Namespace)(nil),                // 107: varve.v1.Namespace
+	(*varvepb.ListSnapshotsResponse)(nil),    // 108: varve.v1.ListSnapshotsResponse
+	(*varvepb.LogResponse)(nil),              // 109: varve.v1.LogResponse
+	(*varvepb.DiffResponse)(nil),             // 110: varve.v1.DiffResponse
+	(*varvepb.ListTransactionsResponse)(nil), // 111: varve.v1.ListTransactionsResponse
+	(*blockpb.Place)(nil),                    // 112: varve.block.Place
+	(*varvepb.ListLostResponse)(nil),         // 113: varve.v1.ListLostResponse
+	(*Listing)(nil),                          // 114: varve.namespace.Listing
+	(*Key)(nil),                              // 115: varve.namespace.Key
+	(*varvepb.FeedResponse)(nil),             // 116: varve.v1.FeedResponse
+	(*varvepb.UsedKeys)(nil),                 // 117: varve.v1.UsedKeys
+	(*varvepb.MeasureHistoryResponse)(nil),   // 118: varve.v1.MeasureHistoryResponse
+	(*varvepb.File)(nil),                     // 119: varve.v1.File
+	(*varvepb.OpenTransactions)(nil),         // 120: varve.v1.OpenTransactions
 }
 var file_namespacepb_commands_proto_depIdxs = []int32{
 	74,  // 0: varve.namespace.Entry.first_settings:type_name -> varve.v1.Settings
@@ -7521,87 +7569,89 @@ var file_namespacepb_commands_proto_depIdxs = []int32{
 	100, // 93: varve.namespace.Query.feed:type_name -> varve.v1.FeedRequest
 	101, // 94: varve.namespace.Query.feed_keys:type_name -> varve.v1.FeedKeysRequest
 	36,  // 95: varve.namespace.Query.review:type_name -> varve.namespace.Review
-	102, // 96: varve.namespace.Review.check:type_name -> varve.namespace.StagedCommit
-	70,  // 97: varve.namespace.Review.guards:type_name -> varve.namespace.Review.Guard
-	103, // 98: varve.namespace.Reviewed.contested:type_name -> varve.v1.Contested
-	36,  // 99: varve.namespace.Reviewed.next:type_name -> varve.namespace.Review
-	78,  // 100: varve.namespace.Held.packs:type_name -> varve.block.Pack
-	52,  // 101: varve.namespace.Held.previous_copies:type_name -> varve.namespace.PreviousCopies
-	104, // 102: varve.namespace.Locate.detail:type_name -> varve.namespace.Detail
-	41,  // 103: varve.namespace.LocateMany.files:type_name -> varve.namespace.Locate
-	88,  // 104: varve.namespace.Find.blocks:type_name -> varve.block.Block
-	1,   // 105: varve.namespace.ListReferences.of:type_name -> varve.namespace.ListReferences.Of
-	22,  // 106: varve.namespace.ListReferences.changes:type_name -> varve.namespace.Change
-	75,  // 107: varve.namespace.ListReferences.request:type_name -> varve.v1.RequestId
-	85,  // 108: varve.namespace.ListReferences.from_pack:type_name -> varve.block.PackId
-	85,  // 109: varve.namespace.ListReferences.previous_copies_of:type_name -> varve.block.PackId
-	78,  // 110: varve.namespace.References.packs:type_name -> varve.block.Pack
-	22,  // 111: varve.namespace.References.jobs:type_name -> varve.namespace.Change
-	85,  // 112: varve.namespace.References.from_pack:type_name -> varve.block.PackId
-	78,  // 113: varve.namespace.References.previous_copies:type_name -> varve.block.Pack
-	85,  // 114: varve.namespace.Survey.skip:type_name -> varve.block.PackId
-	55,  // 115: varve.namespace.Survey.recodable:type_name -> varve.namespace.Recodable
-	53,  // 116: varve.namespace.Survey.weak:type_name -> varve.namespace.PackOffset
-	71,  // 117: varve.namespace.PreviousCopies.found:type_name -> varve.namespace.PreviousCopies.Found
-	78,  // 118: varve.namespace.PreviousCopies.successors:type_name -> varve.block.Pack
-	74,  // 119: varve.namespace.PreviousCopies.settings:type_name -> varve.v1.Settings
-	85,  // 120: varve.namespace.PackOffset.pack:type_name -> varve.block.PackId
-	95,  // 121: varve.namespace.Weak.schemes:type_name -> varve.v1.Scheme
-	53,  // 122: varve.namespace.Weak.next:type_name -> varve.namespace.PackOffset
-	74,  // 123: varve.namespace.Weak.settings:type_name -> varve.v1.Settings
-	85,  // 124: varve.namespace.Recodable.from_pack:type_name -> varve.block.PackId
-	85,  // 125: varve.namespace.Recodable.runt:type_name -> varve.block.PackId
-	74,  // 126: varve.namespace.Recodables.settings:type_name -> varve.v1.Settings
-	2,   // 127: varve.namespace.Inspect.settled:type_name -> varve.namespace.Inspect.Settled
-	59,  // 128: varve.namespace.Inspection.needs:type_name -> varve.namespace.Need
-	72,  // 129: varve.namespace.Inspection.counts:type_name -> varve.namespace.Inspection.CountsEntry
-	78,  // 130: varve.namespace.Need.pack:type_name -> varve.block.Pack
-	73,  // 131: varve.namespace.TakeInventory.checked:type_name -> varve.namespace.TakeInventory.CheckedEntry
-	61,  // 132: varve.namespace.Inventories.stores:type_name -> varve.namespace.Inventory
-	91,  // 133: varve.namespace.Census.stores:type_name -> varve.namespace.Store
-	80,  // 134: varve.namespace.Answer.error:type_name -> varve.v1.Error
-	67,  // 135: varve.namespace.Answer.located:type_name -> varve.namespace.Located
-	105, // 136: varve.namespace.Answer.listing:type_name -> varve.v1.ListResponse
-	106, // 137: varve.namespace.Answer.description:type_name -> varve.v1.Namespace
-	107, // 138: varve.namespace.Answer.snapshots:type_name -> varve.v1.ListSnapshotsResponse
-	68,  // 139: varve.namespace.Answer.counted:type_name -> varve.namespace.Counted
-	108, // 140: varve.namespace.Answer.log:type_name -> varve.v1.LogResponse
-	109, // 141: varve.namespace.Answer.diff:type_name -> varve.v1.DiffResponse
-	110, // 142: varve.namespace.Answer.transactions:type_name -> varve.v1.ListTransactionsResponse
-	0,   // 143: varve.namespace.Answer.verdicts:type_name -> varve.namespace.Verdict
-	52,  // 144: varve.namespace.Answer.previous_copies:type_name -> varve.namespace.PreviousCopies
-	111, // 145: varve.namespace.Answer.places:type_name -> varve.block.Place
-	58,  // 146: varve.namespace.Answer.inspection:type_name -> varve.namespace.Inspection
-	62,  // 147: varve.namespace.Answer.inventories:type_name -> varve.namespace.Inventories
-	112, // 148: varve.namespace.Answer.lost:type_name -> varve.v1.ListLostResponse
-	56,  // 149: varve.namespace.Answer.recodables:type_name -> varve.namespace.Recodables
-	113, // 150: varve.namespace.Answer.objects:type_name -> varve.namespace.Listing
-	54,  // 151: varve.namespace.Answer.weak:type_name -> varve.namespace.Weak
-	40,  // 152: varve.namespace.Answer.held:type_name -> varve.namespace.Held
-	48,  // 153: varve.namespace.Answer.references:type_name -> varve.namespace.References
-	114, // 154: varve.namespace.Answer.call:type_name -> varve.namespace.Key
-	67,  // 155: varve.namespace.Answer.many:type_name -> varve.namespace.Located
-	25,  // 156: varve.namespace.Answer.awaited:type_name -> varve.namespace.Awaited
-	115, // 157: varve.namespace.Answer.feed:type_name -> varve.v1.FeedResponse
-	116, // 158: varve.namespace.Answer.used_keys:type_name -> varve.v1.UsedKeys
-	37,  // 159: varve.namespace.Answer.reviewed:type_name -> varve.namespace.Reviewed
-	117, // 160: varve.namespace.Located.file:type_name -> varve.v1.File
-	111, // 161: varve.namespace.Located.places:type_name -> varve.block.Place
-	89,  // 162: varve.namespace.Located.object:type_name -> varve.namespace.Object
-	88,  // 163: varve.namespace.Located.blocks:type_name -> varve.block.Block
-	111, // 164: varve.namespace.Located.previous_copies:type_name -> varve.block.Place
-	80,  // 165: varve.namespace.Located.error:type_name -> varve.v1.Error
-	95,  // 166: varve.namespace.Counted.held_widest:type_name -> varve.v1.Scheme
-	74,  // 167: varve.namespace.Counted.settings:type_name -> varve.v1.Settings
-	95,  // 168: varve.namespace.Counted.schemes:type_name -> varve.v1.Scheme
-	118, // 169: varve.namespace.Counted.largest_holder:type_name -> varve.v1.OpenTransactions
-	81,  // 170: varve.namespace.FindCall.attempt:type_name -> varve.namespace.Attempt
-	111, // 171: varve.namespace.PreviousCopies.Found.places:type_name -> varve.block.Place
-	172, // [172:172] is the sub-list for method output_type
-	172, // [172:172] is the sub-list for method input_type
-	172, // [172:172] is the sub-list for extension type_name
-	172, // [172:172] is the sub-list for extension extendee
-	0,   // [0:172] is the sub-list for field type_name
+	102, // 96: varve.namespace.Query.measure_history:type_name -> varve.v1.MeasureHistoryRequest
+	103, // 97: varve.namespace.Review.check:type_name -> varve.namespace.StagedCommit
+	70,  // 98: varve.namespace.Review.guards:type_name -> varve.namespace.Review.Guard
+	104, // 99: varve.namespace.Reviewed.contested:type_name -> varve.v1.Contested
+	36,  // 100: varve.namespace.Reviewed.next:type_name -> varve.namespace.Review
+	78,  // 101: varve.namespace.Held.packs:type_name -> varve.block.Pack
+	52,  // 102: varve.namespace.Held.previous_copies:type_name -> varve.namespace.PreviousCopies
+	105, // 103: varve.namespace.Locate.detail:type_name -> varve.namespace.Detail
+	41,  // 104: varve.namespace.LocateMany.files:type_name -> varve.namespace.Locate
+	88,  // 105: varve.namespace.Find.blocks:type_name -> varve.block.Block
+	1,   // 106: varve.namespace.ListReferences.of:type_name -> varve.namespace.ListReferences.Of
+	22,  // 107: varve.namespace.ListReferences.changes:type_name -> varve.namespace.Change
+	75,  // 108: varve.namespace.ListReferences.request:type_name -> varve.v1.RequestId
+	85,  // 109: varve.namespace.ListReferences.from_pack:type_name -> varve.block.PackId
+	85,  // 110: varve.namespace.ListReferences.previous_copies_of:type_name -> varve.block.PackId
+	78,  // 111: varve.namespace.References.packs:type_name -> varve.block.Pack
+	22,  // 112: varve.namespace.References.jobs:type_name -> varve.namespace.Change
+	85,  // 113: varve.namespace.References.from_pack:type_name -> varve.block.PackId
+	78,  // 114: varve.namespace.References.previous_copies:type_name -> varve.block.Pack
+	85,  // 115: varve.namespace.Survey.skip:type_name -> varve.block.PackId
+	55,  // 116: varve.namespace.Survey.recodable:type_name -> varve.namespace.Recodable
+	53,  // 117: varve.namespace.Survey.weak:type_name -> varve.namespace.PackOffset
+	71,  // 118: varve.namespace.PreviousCopies.found:type_name -> varve.namespace.PreviousCopies.Found
+	78,  // 119: varve.namespace.PreviousCopies.successors:type_name -> varve.block.Pack
+	74,  // 120: varve.namespace.PreviousCopies.settings:type_name -> varve.v1.Settings
+	85,  // 121: varve.namespace.PackOffset.pack:type_name -> varve.block.PackId
+	95,  // 122: varve.namespace.Weak.schemes:type_name -> varve.v1.Scheme
+	53,  // 123: varve.namespace.Weak.next:type_name -> varve.namespace.PackOffset
+	74,  // 124: varve.namespace.Weak.settings:type_name -> varve.v1.Settings
+	85,  // 125: varve.namespace.Recodable.from_pack:type_name -> varve.block.PackId
+	85,  // 126: varve.namespace.Recodable.runt:type_name -> varve.block.PackId
+	74,  // 127: varve.namespace.Recodables.settings:type_name -> varve.v1.Settings
+	2,   // 128: varve.namespace.Inspect.settled:type_name -> varve.namespace.Inspect.Settled
+	59,  // 129: varve.namespace.Inspection.needs:type_name -> varve.namespace.Need
+	72,  // 130: varve.namespace.Inspection.counts:type_name -> varve.namespace.Inspection.CountsEntry
+	78,  // 131: varve.namespace.Need.pack:type_name -> varve.block.Pack
+	73,  // 132: varve.namespace.TakeInventory.checked:type_name -> varve.namespace.TakeInventory.CheckedEntry
+	61,  // 133: varve.namespace.Inventories.stores:type_name -> varve.namespace.Inventory
+	91,  // 134: varve.namespace.Census.stores:type_name -> varve.namespace.Store
+	80,  // 135: varve.namespace.Answer.error:type_name -> varve.v1.Error
+	67,  // 136: varve.namespace.Answer.located:type_name -> varve.namespace.Located
+	106, // 137: varve.namespace.Answer.listing:type_name -> varve.v1.ListResponse
+	107, // 138: varve.namespace.Answer.description:type_name -> varve.v1.Namespace
+	108, // 139: varve.namespace.Answer.snapshots:type_name -> varve.v1.ListSnapshotsResponse
+	68,  // 140: varve.namespace.Answer.counted:type_name -> varve.namespace.Counted
+	109, // 141: varve.namespace.Answer.log:type_name -> varve.v1.LogResponse
+	110, // 142: varve.namespace.Answer.diff:type_name -> varve.v1.DiffResponse
+	111, // 143: varve.namespace.Answer.transactions:type_name -> varve.v1.ListTransactionsResponse
+	0,   // 144: varve.namespace.Answer.verdicts:type_name -> varve.namespace.Verdict
+	52,  // 145: varve.namespace.Answer.previous_copies:type_name -> varve.namespace.PreviousCopies
+	112, // 146: varve.namespace.Answer.places:type_name -> varve.block.Place
+	58,  // 147: varve.namespace.Answer.inspection:type_name -> varve.namespace.Inspection
+	62,  // 148: varve.namespace.Answer.inventories:type_name -> varve.namespace.Inventories
+	113, // 149: varve.namespace.Answer.lost:type_name -> varve.v1.ListLostResponse
+	56,  // 150: varve.namespace.Answer.recodables:type_name -> varve.namespace.Recodables
+	114, // 151: varve.namespace.Answer.objects:type_name -> varve.namespace.Listing
+	54,  // 152: varve.namespace.Answer.weak:type_name -> varve.namespace.Weak
+	40,  // 153: varve.namespace.Answer.held:type_name -> varve.namespace.Held
+	48,  // 154: varve.namespace.Answer.references:type_name -> varve.namespace.References
+	115, // 155: varve.namespace.Answer.call:type_name -> varve.namespace.Key
+	67,  // 156: varve.namespace.Answer.many:type_name -> varve.namespace.Located
+	25,  // 157: varve.namespace.Answer.awaited:type_name -> varve.namespace.Awaited
+	116, // 158: varve.namespace.Answer.feed:type_name -> varve.v1.FeedResponse
+	117, // 159: varve.namespace.Answer.used_keys:type_name -> varve.v1.UsedKeys
+	37,  // 160: varve.namespace.Answer.reviewed:type_name -> varve.namespace.Reviewed
+	118, // 161: varve.namespace.Answer.history:type_name -> varve.v1.MeasureHistoryResponse
+	119, // 162: varve.namespace.Located.file:type_name -> varve.v1.File
+	112, // 163: varve.namespace.Located.places:type_name -> varve.block.Place
+	89,  // 164: varve.namespace.Located.object:type_name -> varve.namespace.Object
+	88,  // 165: varve.namespace.Located.blocks:type_name -> varve.block.Block
+	112, // 166: varve.namespace.Located.previous_copies:type_name -> varve.block.Place
+	80,  // 167: varve.namespace.Located.error:type_name -> varve.v1.Error
+	95,  // 168: varve.namespace.Counted.held_widest:type_name -> varve.v1.Scheme
+	74,  // 169: varve.namespace.Counted.settings:type_name -> varve.v1.Settings
+	95,  // 170: varve.namespace.Counted.schemes:type_name -> varve.v1.Scheme
+	120, // 171: varve.namespace.Counted.largest_holder:type_name -> varve.v1.OpenTransactions
+	81,  // 172: varve.namespace.FindCall.attempt:type_name -> varve.namespace.Attempt
+	112, // 173: varve.namespace.PreviousCopies.Found.places:type_name -> varve.block.Place
+	174, // [174:174] is the sub-list for method output_type
+	174, // [174:174] is the sub-list for method input_type
+	174, // [174:174] is the sub-list for extension type_name
+	174, // [174:174] is the sub-list for extension extendee
+	0,   // [0:174] is the sub-list for field type_name
 }
 
 func init() { file_namespacepb_commands_proto_init() }
@@ -7670,6 +7720,7 @@ func file_namespacepb_commands_proto_init() {
 		(*Query_Feed)(nil),
 		(*Query_FeedKeys)(nil),
 		(*Query_Review)(nil),
+		(*Query_MeasureHistory)(nil),
 	}
 	file_namespacepb_commands_proto_msgTypes[46].OneofWrappers = []any{}
 	file_namespacepb_commands_proto_msgTypes[48].OneofWrappers = []any{}

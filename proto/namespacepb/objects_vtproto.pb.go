@@ -210,6 +210,7 @@ func (m *Listing) CloneVT() *Listing {
 	r.Upload = m.Upload.CloneVT()
 	r.Began = m.Began
 	r.Completed = m.Completed.CloneVT()
+	r.OnlyFolder = m.OnlyFolder
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([]*Listed, len(rhs))
 		for k, v := range rhs {
@@ -827,6 +828,18 @@ func (m *Listing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OnlyFolder {
+		i--
+		if m.OnlyFolder {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.Began != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Began))
 		i--
@@ -1272,6 +1285,9 @@ func (m *Listing) SizeVT() (n int) {
 	}
 	if m.Began != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Began))
+	}
+	if m.OnlyFolder {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2950,6 +2966,26 @@ func (m *Listing) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 121:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OnlyFolder", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OnlyFolder = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

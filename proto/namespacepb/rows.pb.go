@@ -3355,9 +3355,7 @@ type Job struct {
 	// As in a Commit. A branch's job fails its trial if it takes a later file.
 	CopiesHead *uint64 `protobuf:"varint,518,opt,name=copies_head,json=copiesHead,proto3,oneof" json:"copies_head,omitempty"`
 	// From level 2: about what it has yet to write, as its trial has found. The replicas' nodes keep that much room.
-	OwedBytes uint64 `protobuf:"varint,4,opt,name=owed_bytes,json=owedBytes,proto3" json:"owed_bytes,omitempty"`
-	// Set if it reads a folder's snapshot. Its change then names the version, of which only this folder is kept.
-	SourceFolder  string `protobuf:"bytes,122,opt,name=source_folder,json=sourceFolder,proto3" json:"source_folder,omitempty"`
+	OwedBytes     uint64 `protobuf:"varint,4,opt,name=owed_bytes,json=owedBytes,proto3" json:"owed_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3446,13 +3444,6 @@ func (x *Job) GetOwedBytes() uint64 {
 		return x.OwedBytes
 	}
 	return 0
-}
-
-func (x *Job) GetSourceFolder() string {
-	if x != nil {
-		return x.SourceFolder
-	}
-	return ""
 }
 
 // Waiter is a client's write that is answered when its job ends.
@@ -4672,7 +4663,7 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\x06Source\x12\x10\n" +
 	"\x03ref\x18\x01 \x01(\tR\x03ref\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1a\n" +
-	"\bprefixes\x18\x03 \x03(\fR\bprefixes\"\xb3\x02\n" +
+	"\bprefixes\x18\x03 \x03(\fR\bprefixes\"\x8e\x02\n" +
 	"\x03Job\x12(\n" +
 	"\x06change\x18\x01 \x01(\v2\x10.varve.v1.ChangeR\x06change\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x0e\n" +
@@ -4683,8 +4674,7 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\vcopies_head\x18\x86\x04 \x01(\x04H\x00R\n" +
 	"copiesHead\x88\x01\x01\x12\x1d\n" +
 	"\n" +
-	"owed_bytes\x18\x04 \x01(\x04R\towedBytes\x12#\n" +
-	"\rsource_folder\x18z \x01(\tR\fsourceFolderB\x0e\n" +
+	"owed_bytes\x18\x04 \x01(\x04R\towedBytesB\x0e\n" +
 	"\f_copies_head\"\x93\x01\n" +
 	"\x06Waiter\x12-\n" +
 	"\arequest\x18\x01 \x01(\v2\x13.varve.v1.RequestIdR\arequest\x12(\n" +

@@ -1060,7 +1060,6 @@ func (m *Job) CloneVT() *Job {
 	r.Passed = m.Passed
 	r.Waiter = m.Waiter.CloneVT()
 	r.OwedBytes = m.OwedBytes
-	r.SourceFolder = m.SourceFolder
 	if rhs := m.Change; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *varvepb.Change }); ok {
 			r.Change = vtpb.CloneVT()
@@ -4547,15 +4546,6 @@ func (m *Job) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x9a
 	}
-	if len(m.SourceFolder) > 0 {
-		i -= len(m.SourceFolder)
-		copy(dAtA[i:], m.SourceFolder)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SourceFolder)))
-		i--
-		dAtA[i] = 0x7
-		i--
-		dAtA[i] = 0xd2
-	}
 	if m.Passed {
 		i--
 		if m.Passed {
@@ -6787,10 +6777,6 @@ func (m *Job) SizeVT() (n int) {
 	}
 	if m.Passed {
 		n += 3
-	}
-	l = len(m.SourceFolder)
-	if l > 0 {
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Waiter != nil {
 		l = m.Waiter.SizeVT()
@@ -15212,38 +15198,6 @@ func (m *Job) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Passed = bool(v != 0)
-		case 122:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SourceFolder", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.SourceFolder = string(dAtA[iNdEx:postIndex])
-			iNdEx = postIndex
 		case 195:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Waiter", wireType)

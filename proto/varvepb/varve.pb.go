@@ -142,7 +142,7 @@ func (x EndedBranch_Role) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use EndedBranch_Role.Descriptor instead.
 func (EndedBranch_Role) EnumDescriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{108, 0}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{114, 0}
 }
 
 type Deletion_Scope int32
@@ -194,7 +194,7 @@ func (x Deletion_Scope) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Deletion_Scope.Descriptor instead.
 func (Deletion_Scope) EnumDescriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{110, 0}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{116, 0}
 }
 
 type Failure struct {
@@ -1530,7 +1530,12 @@ type StatusResponse struct {
 	// The namespaces that have the most open transactions, among those that have a thousand, or whose transactions stage half the cap.
 	OpenTransactions []*OpenTransactions `protobuf:"bytes,120,rep,name=open_transactions,json=openTransactions,proto3" json:"open_transactions,omitempty"`
 	// It is left out until the upgrade to level 3 is finished.
-	Balance       *Balance `protobuf:"bytes,145,opt,name=balance,proto3" json:"balance,omitempty"`
+	Balance *Balance `protobuf:"bytes,145,opt,name=balance,proto3" json:"balance,omitempty"`
+	// The meta node and the stores that will be full first at the present rate. Each is unset if it does not grow.
+	MetaForecast  *Forecast `protobuf:"bytes,121,opt,name=meta_forecast,json=metaForecast,proto3" json:"meta_forecast,omitempty"`
+	StoreForecast *Forecast `protobuf:"bytes,122,opt,name=store_forecast,json=storeForecast,proto3" json:"store_forecast,omitempty"`
+	// The few namespaces that grow most.
+	Growing       []*Growth `protobuf:"bytes,123,rep,name=growing,proto3" json:"growing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1771,6 +1776,27 @@ func (x *StatusResponse) GetOpenTransactions() []*OpenTransactions {
 func (x *StatusResponse) GetBalance() *Balance {
 	if x != nil {
 		return x.Balance
+	}
+	return nil
+}
+
+func (x *StatusResponse) GetMetaForecast() *Forecast {
+	if x != nil {
+		return x.MetaForecast
+	}
+	return nil
+}
+
+func (x *StatusResponse) GetStoreForecast() *Forecast {
+	if x != nil {
+		return x.StoreForecast
+	}
+	return nil
+}
+
+func (x *StatusResponse) GetGrowing() []*Growth {
+	if x != nil {
+		return x.Growing
 	}
 	return nil
 }
@@ -2237,6 +2263,129 @@ func (x *OpenTransactions) GetNearLimit() bool {
 	return false
 }
 
+type Forecast struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty for the stores, which fill together.
+	Node          string `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	BytesPerDay   uint64 `protobuf:"varint,2,opt,name=bytes_per_day,json=bytesPerDay,proto3" json:"bytes_per_day,omitempty"`
+	SecondsLeft   uint64 `protobuf:"varint,3,opt,name=seconds_left,json=secondsLeft,proto3" json:"seconds_left,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Forecast) Reset() {
+	*x = Forecast{}
+	mi := &file_varvepb_varve_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Forecast) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Forecast) ProtoMessage() {}
+
+func (x *Forecast) ProtoReflect() protoreflect.Message {
+	mi := &file_varvepb_varve_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Forecast.ProtoReflect.Descriptor instead.
+func (*Forecast) Descriptor() ([]byte, []int) {
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *Forecast) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *Forecast) GetBytesPerDay() uint64 {
+	if x != nil {
+		return x.BytesPerDay
+	}
+	return 0
+}
+
+func (x *Forecast) GetSecondsLeft() uint64 {
+	if x != nil {
+		return x.SecondsLeft
+	}
+	return 0
+}
+
+// Growth is that of one namespace, of late.
+type Growth struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Namespace string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	// On each replica, and on all the stores with its protection.
+	MetaBytesPerDay  uint64 `protobuf:"varint,2,opt,name=meta_bytes_per_day,json=metaBytesPerDay,proto3" json:"meta_bytes_per_day,omitempty"`
+	StoreBytesPerDay uint64 `protobuf:"varint,3,opt,name=store_bytes_per_day,json=storeBytesPerDay,proto3" json:"store_bytes_per_day,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *Growth) Reset() {
+	*x = Growth{}
+	mi := &file_varvepb_varve_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Growth) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Growth) ProtoMessage() {}
+
+func (x *Growth) ProtoReflect() protoreflect.Message {
+	mi := &file_varvepb_varve_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Growth.ProtoReflect.Descriptor instead.
+func (*Growth) Descriptor() ([]byte, []int) {
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *Growth) GetNamespace() string {
+	if x != nil {
+		return x.Namespace
+	}
+	return ""
+}
+
+func (x *Growth) GetMetaBytesPerDay() uint64 {
+	if x != nil {
+		return x.MetaBytesPerDay
+	}
+	return 0
+}
+
+func (x *Growth) GetStoreBytesPerDay() uint64 {
+	if x != nil {
+		return x.StoreBytesPerDay
+	}
+	return 0
+}
+
 // Home is where some namespaces have their replicas and their gateways, by node name.
 type Home struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2253,7 +2402,7 @@ type Home struct {
 
 func (x *Home) Reset() {
 	*x = Home{}
-	mi := &file_varvepb_varve_proto_msgTypes[28]
+	mi := &file_varvepb_varve_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2265,7 +2414,7 @@ func (x *Home) String() string {
 func (*Home) ProtoMessage() {}
 
 func (x *Home) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[28]
+	mi := &file_varvepb_varve_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2278,7 +2427,7 @@ func (x *Home) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Home.ProtoReflect.Descriptor instead.
 func (*Home) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{28}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Home) GetNodes() []string {
@@ -2332,7 +2481,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_varvepb_varve_proto_msgTypes[29]
+	mi := &file_varvepb_varve_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2344,7 +2493,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[29]
+	mi := &file_varvepb_varve_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2357,7 +2506,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{29}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Problem) GetCode() string {
@@ -2420,7 +2569,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_varvepb_varve_proto_msgTypes[30]
+	mi := &file_varvepb_varve_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2432,7 +2581,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[30]
+	mi := &file_varvepb_varve_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2445,7 +2594,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{30}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Node) GetName() string {
@@ -2568,7 +2717,7 @@ type ListNodesRequest struct {
 
 func (x *ListNodesRequest) Reset() {
 	*x = ListNodesRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[31]
+	mi := &file_varvepb_varve_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2580,7 +2729,7 @@ func (x *ListNodesRequest) String() string {
 func (*ListNodesRequest) ProtoMessage() {}
 
 func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[31]
+	mi := &file_varvepb_varve_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2593,7 +2742,7 @@ func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesRequest.ProtoReflect.Descriptor instead.
 func (*ListNodesRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{31}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{33}
 }
 
 type ListNodesResponse struct {
@@ -2605,7 +2754,7 @@ type ListNodesResponse struct {
 
 func (x *ListNodesResponse) Reset() {
 	*x = ListNodesResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[32]
+	mi := &file_varvepb_varve_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2617,7 +2766,7 @@ func (x *ListNodesResponse) String() string {
 func (*ListNodesResponse) ProtoMessage() {}
 
 func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[32]
+	mi := &file_varvepb_varve_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2630,7 +2779,7 @@ func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesResponse.ProtoReflect.Descriptor instead.
 func (*ListNodesResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{32}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ListNodesResponse) GetNodes() []*Node {
@@ -2653,7 +2802,7 @@ type DrainNodeRequest struct {
 
 func (x *DrainNodeRequest) Reset() {
 	*x = DrainNodeRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[33]
+	mi := &file_varvepb_varve_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2665,7 +2814,7 @@ func (x *DrainNodeRequest) String() string {
 func (*DrainNodeRequest) ProtoMessage() {}
 
 func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[33]
+	mi := &file_varvepb_varve_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2678,7 +2827,7 @@ func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeRequest.ProtoReflect.Descriptor instead.
 func (*DrainNodeRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{33}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *DrainNodeRequest) GetName() string {
@@ -2711,7 +2860,7 @@ type GetDrainRequest struct {
 
 func (x *GetDrainRequest) Reset() {
 	*x = GetDrainRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[34]
+	mi := &file_varvepb_varve_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2723,7 +2872,7 @@ func (x *GetDrainRequest) String() string {
 func (*GetDrainRequest) ProtoMessage() {}
 
 func (x *GetDrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[34]
+	mi := &file_varvepb_varve_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2736,7 +2885,7 @@ func (x *GetDrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDrainRequest.ProtoReflect.Descriptor instead.
 func (*GetDrainRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{34}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GetDrainRequest) GetName() string {
@@ -2764,7 +2913,7 @@ type Drain struct {
 
 func (x *Drain) Reset() {
 	*x = Drain{}
-	mi := &file_varvepb_varve_proto_msgTypes[35]
+	mi := &file_varvepb_varve_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2776,7 +2925,7 @@ func (x *Drain) String() string {
 func (*Drain) ProtoMessage() {}
 
 func (x *Drain) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[35]
+	mi := &file_varvepb_varve_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2789,7 +2938,7 @@ func (x *Drain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drain.ProtoReflect.Descriptor instead.
 func (*Drain) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{35}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Drain) GetDraining() bool {
@@ -2849,7 +2998,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[36]
+	mi := &file_varvepb_varve_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2861,7 +3010,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[36]
+	mi := &file_varvepb_varve_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2874,7 +3023,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{36}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *RemoveNodeRequest) GetName() string {
@@ -2916,7 +3065,7 @@ type NodeToRemove struct {
 
 func (x *NodeToRemove) Reset() {
 	*x = NodeToRemove{}
-	mi := &file_varvepb_varve_proto_msgTypes[37]
+	mi := &file_varvepb_varve_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2928,7 +3077,7 @@ func (x *NodeToRemove) String() string {
 func (*NodeToRemove) ProtoMessage() {}
 
 func (x *NodeToRemove) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[37]
+	mi := &file_varvepb_varve_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2941,7 +3090,7 @@ func (x *NodeToRemove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeToRemove.ProtoReflect.Descriptor instead.
 func (*NodeToRemove) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{37}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *NodeToRemove) GetName() string {
@@ -2968,7 +3117,7 @@ type RemoveNodeResponse struct {
 
 func (x *RemoveNodeResponse) Reset() {
 	*x = RemoveNodeResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[38]
+	mi := &file_varvepb_varve_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2980,7 +3129,7 @@ func (x *RemoveNodeResponse) String() string {
 func (*RemoveNodeResponse) ProtoMessage() {}
 
 func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[38]
+	mi := &file_varvepb_varve_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2993,7 +3142,7 @@ func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeResponse.ProtoReflect.Descriptor instead.
 func (*RemoveNodeResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{38}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *RemoveNodeResponse) GetNotes() []string {
@@ -3026,7 +3175,7 @@ type Recovery struct {
 
 func (x *Recovery) Reset() {
 	*x = Recovery{}
-	mi := &file_varvepb_varve_proto_msgTypes[39]
+	mi := &file_varvepb_varve_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3038,7 +3187,7 @@ func (x *Recovery) String() string {
 func (*Recovery) ProtoMessage() {}
 
 func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[39]
+	mi := &file_varvepb_varve_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3051,7 +3200,7 @@ func (x *Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
 func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{39}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Recovery) GetLastVersion() uint64 {
@@ -3121,7 +3270,7 @@ type RecoverNamespaceRequest struct {
 
 func (x *RecoverNamespaceRequest) Reset() {
 	*x = RecoverNamespaceRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[40]
+	mi := &file_varvepb_varve_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3133,7 +3282,7 @@ func (x *RecoverNamespaceRequest) String() string {
 func (*RecoverNamespaceRequest) ProtoMessage() {}
 
 func (x *RecoverNamespaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[40]
+	mi := &file_varvepb_varve_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3146,7 +3295,7 @@ func (x *RecoverNamespaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverNamespaceRequest.ProtoReflect.Descriptor instead.
 func (*RecoverNamespaceRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{40}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *RecoverNamespaceRequest) GetName() string {
@@ -3178,7 +3327,7 @@ type RecoverNamespaceResponse struct {
 
 func (x *RecoverNamespaceResponse) Reset() {
 	*x = RecoverNamespaceResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[41]
+	mi := &file_varvepb_varve_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3190,7 +3339,7 @@ func (x *RecoverNamespaceResponse) String() string {
 func (*RecoverNamespaceResponse) ProtoMessage() {}
 
 func (x *RecoverNamespaceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[41]
+	mi := &file_varvepb_varve_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3203,7 +3352,7 @@ func (x *RecoverNamespaceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverNamespaceResponse.ProtoReflect.Descriptor instead.
 func (*RecoverNamespaceResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{41}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *RecoverNamespaceResponse) GetRecovery() *Recovery {
@@ -3244,7 +3393,7 @@ type RecoverRootRequest struct {
 
 func (x *RecoverRootRequest) Reset() {
 	*x = RecoverRootRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[42]
+	mi := &file_varvepb_varve_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3256,7 +3405,7 @@ func (x *RecoverRootRequest) String() string {
 func (*RecoverRootRequest) ProtoMessage() {}
 
 func (x *RecoverRootRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[42]
+	mi := &file_varvepb_varve_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3269,7 +3418,7 @@ func (x *RecoverRootRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRootRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRootRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{42}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *RecoverRootRequest) GetForce() bool {
@@ -3294,7 +3443,7 @@ type RecoverRootResponse struct {
 
 func (x *RecoverRootResponse) Reset() {
 	*x = RecoverRootResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[43]
+	mi := &file_varvepb_varve_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3306,7 +3455,7 @@ func (x *RecoverRootResponse) String() string {
 func (*RecoverRootResponse) ProtoMessage() {}
 
 func (x *RecoverRootResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[43]
+	mi := &file_varvepb_varve_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3319,7 +3468,7 @@ func (x *RecoverRootResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRootResponse.ProtoReflect.Descriptor instead.
 func (*RecoverRootResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{43}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *RecoverRootResponse) GetSurvivor() string {
@@ -3366,7 +3515,7 @@ type OkToStopRequest struct {
 
 func (x *OkToStopRequest) Reset() {
 	*x = OkToStopRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[44]
+	mi := &file_varvepb_varve_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3378,7 +3527,7 @@ func (x *OkToStopRequest) String() string {
 func (*OkToStopRequest) ProtoMessage() {}
 
 func (x *OkToStopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[44]
+	mi := &file_varvepb_varve_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3391,7 +3540,7 @@ func (x *OkToStopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OkToStopRequest.ProtoReflect.Descriptor instead.
 func (*OkToStopRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{44}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *OkToStopRequest) GetNames() []string {
@@ -3412,7 +3561,7 @@ type OkToStopResponse struct {
 
 func (x *OkToStopResponse) Reset() {
 	*x = OkToStopResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[45]
+	mi := &file_varvepb_varve_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3424,7 +3573,7 @@ func (x *OkToStopResponse) String() string {
 func (*OkToStopResponse) ProtoMessage() {}
 
 func (x *OkToStopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[45]
+	mi := &file_varvepb_varve_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3437,7 +3586,7 @@ func (x *OkToStopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OkToStopResponse.ProtoReflect.Descriptor instead.
 func (*OkToStopResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{45}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *OkToStopResponse) GetOk() bool {
@@ -3470,7 +3619,7 @@ type MaintainNodesRequest struct {
 
 func (x *MaintainNodesRequest) Reset() {
 	*x = MaintainNodesRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[46]
+	mi := &file_varvepb_varve_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3482,7 +3631,7 @@ func (x *MaintainNodesRequest) String() string {
 func (*MaintainNodesRequest) ProtoMessage() {}
 
 func (x *MaintainNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[46]
+	mi := &file_varvepb_varve_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3495,7 +3644,7 @@ func (x *MaintainNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaintainNodesRequest.ProtoReflect.Descriptor instead.
 func (*MaintainNodesRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{46}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *MaintainNodesRequest) GetNames() []string {
@@ -3544,7 +3693,7 @@ type MaintainNodesResponse struct {
 
 func (x *MaintainNodesResponse) Reset() {
 	*x = MaintainNodesResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[47]
+	mi := &file_varvepb_varve_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3556,7 +3705,7 @@ func (x *MaintainNodesResponse) String() string {
 func (*MaintainNodesResponse) ProtoMessage() {}
 
 func (x *MaintainNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[47]
+	mi := &file_varvepb_varve_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3569,7 +3718,7 @@ func (x *MaintainNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaintainNodesResponse.ProtoReflect.Descriptor instead.
 func (*MaintainNodesResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{47}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *MaintainNodesResponse) GetNames() []string {
@@ -3597,7 +3746,7 @@ type Scheme struct {
 
 func (x *Scheme) Reset() {
 	*x = Scheme{}
-	mi := &file_varvepb_varve_proto_msgTypes[48]
+	mi := &file_varvepb_varve_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3609,7 +3758,7 @@ func (x *Scheme) String() string {
 func (*Scheme) ProtoMessage() {}
 
 func (x *Scheme) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[48]
+	mi := &file_varvepb_varve_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3622,7 +3771,7 @@ func (x *Scheme) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scheme.ProtoReflect.Descriptor instead.
 func (*Scheme) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{48}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Scheme) GetData() uint32 {
@@ -3670,7 +3819,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_varvepb_varve_proto_msgTypes[49]
+	mi := &file_varvepb_varve_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3682,7 +3831,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[49]
+	mi := &file_varvepb_varve_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3695,7 +3844,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{49}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Settings) GetProtection() string {
@@ -3832,7 +3981,7 @@ type Namespace struct {
 
 func (x *Namespace) Reset() {
 	*x = Namespace{}
-	mi := &file_varvepb_varve_proto_msgTypes[50]
+	mi := &file_varvepb_varve_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3844,7 +3993,7 @@ func (x *Namespace) String() string {
 func (*Namespace) ProtoMessage() {}
 
 func (x *Namespace) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[50]
+	mi := &file_varvepb_varve_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3857,7 +4006,7 @@ func (x *Namespace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Namespace.ProtoReflect.Descriptor instead.
 func (*Namespace) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{50}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Namespace) GetName() string {
@@ -4061,7 +4210,7 @@ type CreateNamespaceRequest struct {
 
 func (x *CreateNamespaceRequest) Reset() {
 	*x = CreateNamespaceRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[51]
+	mi := &file_varvepb_varve_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4073,7 +4222,7 @@ func (x *CreateNamespaceRequest) String() string {
 func (*CreateNamespaceRequest) ProtoMessage() {}
 
 func (x *CreateNamespaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[51]
+	mi := &file_varvepb_varve_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4086,7 +4235,7 @@ func (x *CreateNamespaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateNamespaceRequest.ProtoReflect.Descriptor instead.
 func (*CreateNamespaceRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{51}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *CreateNamespaceRequest) GetName() string {
@@ -4147,7 +4296,7 @@ type GetNamespaceRequest struct {
 
 func (x *GetNamespaceRequest) Reset() {
 	*x = GetNamespaceRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[52]
+	mi := &file_varvepb_varve_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4159,7 +4308,7 @@ func (x *GetNamespaceRequest) String() string {
 func (*GetNamespaceRequest) ProtoMessage() {}
 
 func (x *GetNamespaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[52]
+	mi := &file_varvepb_varve_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4172,7 +4321,7 @@ func (x *GetNamespaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNamespaceRequest.ProtoReflect.Descriptor instead.
 func (*GetNamespaceRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{52}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *GetNamespaceRequest) GetName() string {
@@ -4192,7 +4341,7 @@ type ListNamespacesRequest struct {
 
 func (x *ListNamespacesRequest) Reset() {
 	*x = ListNamespacesRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[53]
+	mi := &file_varvepb_varve_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4204,7 +4353,7 @@ func (x *ListNamespacesRequest) String() string {
 func (*ListNamespacesRequest) ProtoMessage() {}
 
 func (x *ListNamespacesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[53]
+	mi := &file_varvepb_varve_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4217,7 +4366,7 @@ func (x *ListNamespacesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNamespacesRequest.ProtoReflect.Descriptor instead.
 func (*ListNamespacesRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{53}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ListNamespacesRequest) GetDescribe() bool {
@@ -4237,7 +4386,7 @@ type ListNamespacesResponse struct {
 
 func (x *ListNamespacesResponse) Reset() {
 	*x = ListNamespacesResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[54]
+	mi := &file_varvepb_varve_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4249,7 +4398,7 @@ func (x *ListNamespacesResponse) String() string {
 func (*ListNamespacesResponse) ProtoMessage() {}
 
 func (x *ListNamespacesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[54]
+	mi := &file_varvepb_varve_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4262,7 +4411,7 @@ func (x *ListNamespacesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNamespacesResponse.ProtoReflect.Descriptor instead.
 func (*ListNamespacesResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{54}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *ListNamespacesResponse) GetNamespaces() []*Namespace {
@@ -4285,7 +4434,7 @@ type UpdateNamespaceRequest struct {
 
 func (x *UpdateNamespaceRequest) Reset() {
 	*x = UpdateNamespaceRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[55]
+	mi := &file_varvepb_varve_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4297,7 +4446,7 @@ func (x *UpdateNamespaceRequest) String() string {
 func (*UpdateNamespaceRequest) ProtoMessage() {}
 
 func (x *UpdateNamespaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[55]
+	mi := &file_varvepb_varve_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4310,7 +4459,7 @@ func (x *UpdateNamespaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateNamespaceRequest.ProtoReflect.Descriptor instead.
 func (*UpdateNamespaceRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{55}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *UpdateNamespaceRequest) GetName() string {
@@ -4358,7 +4507,7 @@ type DeleteNamespaceRequest struct {
 
 func (x *DeleteNamespaceRequest) Reset() {
 	*x = DeleteNamespaceRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[56]
+	mi := &file_varvepb_varve_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4370,7 +4519,7 @@ func (x *DeleteNamespaceRequest) String() string {
 func (*DeleteNamespaceRequest) ProtoMessage() {}
 
 func (x *DeleteNamespaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[56]
+	mi := &file_varvepb_varve_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4383,7 +4532,7 @@ func (x *DeleteNamespaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteNamespaceRequest.ProtoReflect.Descriptor instead.
 func (*DeleteNamespaceRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{56}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *DeleteNamespaceRequest) GetName() string {
@@ -4429,7 +4578,7 @@ type DeleteNamespaceResponse struct {
 
 func (x *DeleteNamespaceResponse) Reset() {
 	*x = DeleteNamespaceResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[57]
+	mi := &file_varvepb_varve_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4441,7 +4590,7 @@ func (x *DeleteNamespaceResponse) String() string {
 func (*DeleteNamespaceResponse) ProtoMessage() {}
 
 func (x *DeleteNamespaceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[57]
+	mi := &file_varvepb_varve_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4454,7 +4603,7 @@ func (x *DeleteNamespaceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteNamespaceResponse.ProtoReflect.Descriptor instead.
 func (*DeleteNamespaceResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{57}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{59}
 }
 
 // Change is one part of a commit. The order of changes does not matter: sources are read as they were
@@ -4486,7 +4635,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_varvepb_varve_proto_msgTypes[58]
+	mi := &file_varvepb_varve_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4498,7 +4647,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[58]
+	mi := &file_varvepb_varve_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4511,7 +4660,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{58}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Change) GetPath() string {
@@ -4631,7 +4780,7 @@ type Seen struct {
 
 func (x *Seen) Reset() {
 	*x = Seen{}
-	mi := &file_varvepb_varve_proto_msgTypes[59]
+	mi := &file_varvepb_varve_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4643,7 +4792,7 @@ func (x *Seen) String() string {
 func (*Seen) ProtoMessage() {}
 
 func (x *Seen) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[59]
+	mi := &file_varvepb_varve_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4656,7 +4805,7 @@ func (x *Seen) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seen.ProtoReflect.Descriptor instead.
 func (*Seen) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{59}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Seen) GetVersion() uint64 {
@@ -4689,7 +4838,7 @@ type Put struct {
 
 func (x *Put) Reset() {
 	*x = Put{}
-	mi := &file_varvepb_varve_proto_msgTypes[60]
+	mi := &file_varvepb_varve_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4701,7 +4850,7 @@ func (x *Put) String() string {
 func (*Put) ProtoMessage() {}
 
 func (x *Put) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[60]
+	mi := &file_varvepb_varve_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4714,7 +4863,7 @@ func (x *Put) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Put.ProtoReflect.Descriptor instead.
 func (*Put) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{60}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Put) GetContentType() string {
@@ -4762,7 +4911,7 @@ type Delete struct {
 
 func (x *Delete) Reset() {
 	*x = Delete{}
-	mi := &file_varvepb_varve_proto_msgTypes[61]
+	mi := &file_varvepb_varve_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4774,7 +4923,7 @@ func (x *Delete) String() string {
 func (*Delete) ProtoMessage() {}
 
 func (x *Delete) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[61]
+	mi := &file_varvepb_varve_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4787,7 +4936,7 @@ func (x *Delete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delete.ProtoReflect.Descriptor instead.
 func (*Delete) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{61}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *Delete) GetMissingOk() bool {
@@ -4810,7 +4959,7 @@ type Copy struct {
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_varvepb_varve_proto_msgTypes[62]
+	mi := &file_varvepb_varve_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4822,7 +4971,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[62]
+	mi := &file_varvepb_varve_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4835,7 +4984,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{62}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *Copy) GetFrom() string {
@@ -4877,7 +5026,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_varvepb_varve_proto_msgTypes[63]
+	mi := &file_varvepb_varve_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4889,7 +5038,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[63]
+	mi := &file_varvepb_varve_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4902,7 +5051,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{63}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *Restore) GetFromRef() string {
@@ -4934,7 +5083,7 @@ type CommitOptions struct {
 
 func (x *CommitOptions) Reset() {
 	*x = CommitOptions{}
-	mi := &file_varvepb_varve_proto_msgTypes[64]
+	mi := &file_varvepb_varve_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4946,7 +5095,7 @@ func (x *CommitOptions) String() string {
 func (*CommitOptions) ProtoMessage() {}
 
 func (x *CommitOptions) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[64]
+	mi := &file_varvepb_varve_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4959,7 +5108,7 @@ func (x *CommitOptions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitOptions.ProtoReflect.Descriptor instead.
 func (*CommitOptions) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{64}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *CommitOptions) GetRequestId() *RequestId {
@@ -5034,7 +5183,7 @@ type CommitRequest struct {
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[65]
+	mi := &file_varvepb_varve_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5046,7 +5195,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[65]
+	mi := &file_varvepb_varve_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5059,7 +5208,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{65}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *CommitRequest) GetNamespace() string {
@@ -5121,7 +5270,7 @@ type PublishPart struct {
 
 func (x *PublishPart) Reset() {
 	*x = PublishPart{}
-	mi := &file_varvepb_varve_proto_msgTypes[66]
+	mi := &file_varvepb_varve_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5133,7 +5282,7 @@ func (x *PublishPart) String() string {
 func (*PublishPart) ProtoMessage() {}
 
 func (x *PublishPart) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[66]
+	mi := &file_varvepb_varve_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5146,7 +5295,7 @@ func (x *PublishPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishPart.ProtoReflect.Descriptor instead.
 func (*PublishPart) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{66}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *PublishPart) GetPart() isPublishPart_Part {
@@ -5248,7 +5397,7 @@ type SettleRequest struct {
 
 func (x *SettleRequest) Reset() {
 	*x = SettleRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[67]
+	mi := &file_varvepb_varve_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5260,7 +5409,7 @@ func (x *SettleRequest) String() string {
 func (*SettleRequest) ProtoMessage() {}
 
 func (x *SettleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[67]
+	mi := &file_varvepb_varve_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5273,7 +5422,7 @@ func (x *SettleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleRequest.ProtoReflect.Descriptor instead.
 func (*SettleRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{67}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *SettleRequest) GetNamespace() string {
@@ -5301,7 +5450,7 @@ type StatRequest struct {
 
 func (x *StatRequest) Reset() {
 	*x = StatRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[68]
+	mi := &file_varvepb_varve_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5313,7 +5462,7 @@ func (x *StatRequest) String() string {
 func (*StatRequest) ProtoMessage() {}
 
 func (x *StatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[68]
+	mi := &file_varvepb_varve_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5326,7 +5475,7 @@ func (x *StatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatRequest.ProtoReflect.Descriptor instead.
 func (*StatRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{68}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *StatRequest) GetNamespace() string {
@@ -5362,7 +5511,7 @@ type StatResponse struct {
 
 func (x *StatResponse) Reset() {
 	*x = StatResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[69]
+	mi := &file_varvepb_varve_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5374,7 +5523,7 @@ func (x *StatResponse) String() string {
 func (*StatResponse) ProtoMessage() {}
 
 func (x *StatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[69]
+	mi := &file_varvepb_varve_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5387,7 +5536,7 @@ func (x *StatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatResponse.ProtoReflect.Descriptor instead.
 func (*StatResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{69}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *StatResponse) GetFile() *File {
@@ -5438,7 +5587,7 @@ type File struct {
 
 func (x *File) Reset() {
 	*x = File{}
-	mi := &file_varvepb_varve_proto_msgTypes[70]
+	mi := &file_varvepb_varve_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5450,7 +5599,7 @@ func (x *File) String() string {
 func (*File) ProtoMessage() {}
 
 func (x *File) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[70]
+	mi := &file_varvepb_varve_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5463,7 +5612,7 @@ func (x *File) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use File.ProtoReflect.Descriptor instead.
 func (*File) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{70}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *File) GetPath() string {
@@ -5551,7 +5700,7 @@ type Block struct {
 
 func (x *Block) Reset() {
 	*x = Block{}
-	mi := &file_varvepb_varve_proto_msgTypes[71]
+	mi := &file_varvepb_varve_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5563,7 +5712,7 @@ func (x *Block) String() string {
 func (*Block) ProtoMessage() {}
 
 func (x *Block) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[71]
+	mi := &file_varvepb_varve_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5576,7 +5725,7 @@ func (x *Block) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Block.ProtoReflect.Descriptor instead.
 func (*Block) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{71}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *Block) GetSha256() string {
@@ -5630,7 +5779,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[72]
+	mi := &file_varvepb_varve_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5642,7 +5791,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[72]
+	mi := &file_varvepb_varve_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5655,7 +5804,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{72}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *ListRequest) GetNamespace() string {
@@ -5732,14 +5881,16 @@ type ListResponse struct {
 	Branch bool `protobuf:"varint,4,opt,name=branch,proto3" json:"branch,omitempty"`
 	// With `paths`: the moment at which a transaction or a branch was read. Given as the `from` of another listing, it makes that
 	// a conflict if anything that it looks at has been written since.
-	State         []byte `protobuf:"bytes,105,opt,name=state,proto3" json:"state,omitempty"`
+	State []byte `protobuf:"bytes,105,opt,name=state,proto3" json:"state,omitempty"`
+	// Set if the ref is a snapshot of only this folder. A path outside that is not known to be absent, and `at` may have expired.
+	Folder        string `protobuf:"bytes,120,opt,name=folder,proto3" json:"folder,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[73]
+	mi := &file_varvepb_varve_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5751,7 +5902,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[73]
+	mi := &file_varvepb_varve_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5764,7 +5915,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{73}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *ListResponse) GetFiles() []*File {
@@ -5802,6 +5953,13 @@ func (x *ListResponse) GetState() []byte {
 	return nil
 }
 
+func (x *ListResponse) GetFolder() string {
+	if x != nil {
+		return x.Folder
+	}
+	return ""
+}
+
 type ReadFilesRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Namespace string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
@@ -5816,7 +5974,7 @@ type ReadFilesRequest struct {
 
 func (x *ReadFilesRequest) Reset() {
 	*x = ReadFilesRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[74]
+	mi := &file_varvepb_varve_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5828,7 +5986,7 @@ func (x *ReadFilesRequest) String() string {
 func (*ReadFilesRequest) ProtoMessage() {}
 
 func (x *ReadFilesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[74]
+	mi := &file_varvepb_varve_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5841,7 +5999,7 @@ func (x *ReadFilesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFilesRequest.ProtoReflect.Descriptor instead.
 func (*ReadFilesRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{74}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *ReadFilesRequest) GetNamespace() string {
@@ -5884,7 +6042,7 @@ type ReadFilesResponse struct {
 
 func (x *ReadFilesResponse) Reset() {
 	*x = ReadFilesResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[75]
+	mi := &file_varvepb_varve_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5896,7 +6054,7 @@ func (x *ReadFilesResponse) String() string {
 func (*ReadFilesResponse) ProtoMessage() {}
 
 func (x *ReadFilesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[75]
+	mi := &file_varvepb_varve_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5909,7 +6067,7 @@ func (x *ReadFilesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFilesResponse.ProtoReflect.Descriptor instead.
 func (*ReadFilesResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{75}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *ReadFilesResponse) GetContents() []*Content {
@@ -5940,7 +6098,7 @@ type Content struct {
 
 func (x *Content) Reset() {
 	*x = Content{}
-	mi := &file_varvepb_varve_proto_msgTypes[76]
+	mi := &file_varvepb_varve_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5952,7 +6110,7 @@ func (x *Content) String() string {
 func (*Content) ProtoMessage() {}
 
 func (x *Content) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[76]
+	mi := &file_varvepb_varve_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5965,7 +6123,7 @@ func (x *Content) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Content.ProtoReflect.Descriptor instead.
 func (*Content) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{76}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *Content) GetFile() *File {
@@ -6003,7 +6161,7 @@ type CreateSnapshotRequest struct {
 
 func (x *CreateSnapshotRequest) Reset() {
 	*x = CreateSnapshotRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[77]
+	mi := &file_varvepb_varve_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6015,7 +6173,7 @@ func (x *CreateSnapshotRequest) String() string {
 func (*CreateSnapshotRequest) ProtoMessage() {}
 
 func (x *CreateSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[77]
+	mi := &file_varvepb_varve_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6028,7 +6186,7 @@ func (x *CreateSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*CreateSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{77}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *CreateSnapshotRequest) GetNamespace() string {
@@ -6077,7 +6235,7 @@ type DeleteSnapshotRequest struct {
 
 func (x *DeleteSnapshotRequest) Reset() {
 	*x = DeleteSnapshotRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[78]
+	mi := &file_varvepb_varve_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6089,7 +6247,7 @@ func (x *DeleteSnapshotRequest) String() string {
 func (*DeleteSnapshotRequest) ProtoMessage() {}
 
 func (x *DeleteSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[78]
+	mi := &file_varvepb_varve_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6102,7 +6260,7 @@ func (x *DeleteSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*DeleteSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{78}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *DeleteSnapshotRequest) GetNamespace() string {
@@ -6132,14 +6290,16 @@ type ListSnapshotsRequest struct {
 	// The first name to list: the `next` of the page before.
 	From string `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
 	// Also lists those that have been removed, whose names stay taken.
-	Removed       bool `protobuf:"varint,270,opt,name=removed,proto3" json:"removed,omitempty"`
+	Removed bool `protobuf:"varint,270,opt,name=removed,proto3" json:"removed,omitempty"`
+	// The caller knows of folders' snapshots and of thinning. Without it, `removed` is invalid where a mirror would lose either.
+	WithFolders   bool `protobuf:"varint,120,opt,name=with_folders,json=withFolders,proto3" json:"with_folders,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListSnapshotsRequest) Reset() {
 	*x = ListSnapshotsRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[79]
+	mi := &file_varvepb_varve_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6151,7 +6311,7 @@ func (x *ListSnapshotsRequest) String() string {
 func (*ListSnapshotsRequest) ProtoMessage() {}
 
 func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[79]
+	mi := &file_varvepb_varve_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6164,7 +6324,7 @@ func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{79}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *ListSnapshotsRequest) GetNamespace() string {
@@ -6188,6 +6348,13 @@ func (x *ListSnapshotsRequest) GetRemoved() bool {
 	return false
 }
 
+func (x *ListSnapshotsRequest) GetWithFolders() bool {
+	if x != nil {
+		return x.WithFolders
+	}
+	return false
+}
+
 type ListSnapshotsResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Snapshots     []*Snapshot            `protobuf:"bytes,1,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
@@ -6198,7 +6365,7 @@ type ListSnapshotsResponse struct {
 
 func (x *ListSnapshotsResponse) Reset() {
 	*x = ListSnapshotsResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[80]
+	mi := &file_varvepb_varve_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6210,7 +6377,7 @@ func (x *ListSnapshotsResponse) String() string {
 func (*ListSnapshotsResponse) ProtoMessage() {}
 
 func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[80]
+	mi := &file_varvepb_varve_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6223,7 +6390,7 @@ func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsResponse.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{80}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *ListSnapshotsResponse) GetSnapshots() []*Snapshot {
@@ -6256,7 +6423,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_varvepb_varve_proto_msgTypes[81]
+	mi := &file_varvepb_varve_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6268,7 +6435,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[81]
+	mi := &file_varvepb_varve_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6281,7 +6448,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{81}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *Snapshot) GetName() string {
@@ -6343,7 +6510,7 @@ type LogRequest struct {
 
 func (x *LogRequest) Reset() {
 	*x = LogRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[82]
+	mi := &file_varvepb_varve_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6355,7 +6522,7 @@ func (x *LogRequest) String() string {
 func (*LogRequest) ProtoMessage() {}
 
 func (x *LogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[82]
+	mi := &file_varvepb_varve_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6368,7 +6535,7 @@ func (x *LogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRequest.ProtoReflect.Descriptor instead.
 func (*LogRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{82}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *LogRequest) GetNamespace() string {
@@ -6418,7 +6585,7 @@ type LogResponse struct {
 
 func (x *LogResponse) Reset() {
 	*x = LogResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[83]
+	mi := &file_varvepb_varve_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6430,7 +6597,7 @@ func (x *LogResponse) String() string {
 func (*LogResponse) ProtoMessage() {}
 
 func (x *LogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[83]
+	mi := &file_varvepb_varve_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6443,7 +6610,7 @@ func (x *LogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogResponse.ProtoReflect.Descriptor instead.
 func (*LogResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{83}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *LogResponse) GetEntries() []*LogEntry {
@@ -6488,7 +6655,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_varvepb_varve_proto_msgTypes[84]
+	mi := &file_varvepb_varve_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6500,7 +6667,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[84]
+	mi := &file_varvepb_varve_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6513,7 +6680,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{84}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *LogEntry) GetVersion() uint64 {
@@ -6607,7 +6774,7 @@ type Kept struct {
 
 func (x *Kept) Reset() {
 	*x = Kept{}
-	mi := &file_varvepb_varve_proto_msgTypes[85]
+	mi := &file_varvepb_varve_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6619,7 +6786,7 @@ func (x *Kept) String() string {
 func (*Kept) ProtoMessage() {}
 
 func (x *Kept) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[85]
+	mi := &file_varvepb_varve_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6632,7 +6799,7 @@ func (x *Kept) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Kept.ProtoReflect.Descriptor instead.
 func (*Kept) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{85}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *Kept) GetVersion() uint64 {
@@ -6656,6 +6823,305 @@ func (x *Kept) GetUntilUnixMs() int64 {
 	return 0
 }
 
+type MeasureHistoryRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Namespace string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	// It ends in "/", or is empty for all.
+	Folder string `protobuf:"bytes,2,opt,name=folder,proto3" json:"folder,omitempty"`
+	// The `next` and the `up_to` of the page before.
+	From          []byte `protobuf:"bytes,3,opt,name=from,proto3" json:"from,omitempty"`
+	UpTo          uint64 `protobuf:"varint,4,opt,name=up_to,json=upTo,proto3" json:"up_to,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MeasureHistoryRequest) Reset() {
+	*x = MeasureHistoryRequest{}
+	mi := &file_varvepb_varve_proto_msgTypes[88]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MeasureHistoryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MeasureHistoryRequest) ProtoMessage() {}
+
+func (x *MeasureHistoryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_varvepb_varve_proto_msgTypes[88]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MeasureHistoryRequest.ProtoReflect.Descriptor instead.
+func (*MeasureHistoryRequest) Descriptor() ([]byte, []int) {
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{88}
+}
+
+func (x *MeasureHistoryRequest) GetNamespace() string {
+	if x != nil {
+		return x.Namespace
+	}
+	return ""
+}
+
+func (x *MeasureHistoryRequest) GetFolder() string {
+	if x != nil {
+		return x.Folder
+	}
+	return ""
+}
+
+func (x *MeasureHistoryRequest) GetFrom() []byte {
+	if x != nil {
+		return x.From
+	}
+	return nil
+}
+
+func (x *MeasureHistoryRequest) GetUpTo() uint64 {
+	if x != nil {
+		return x.UpTo
+	}
+	return 0
+}
+
+// MeasureHistoryResponse counts sizes of files. Equal bytes are stored once, so removing some files may free less.
+type MeasureHistoryResponse struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Folders   []*FolderHistory       `protobuf:"bytes,1,rep,name=folders,proto3" json:"folders,omitempty"`
+	Snapshots []*SnapshotHistory     `protobuf:"bytes,2,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
+	// Files that were replaced or deleted after this version are left out.
+	UpTo uint64 `protobuf:"varint,3,opt,name=up_to,json=upTo,proto3" json:"up_to,omitempty"`
+	// Empty on the last page.
+	Next          []byte `protobuf:"bytes,4,opt,name=next,proto3" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MeasureHistoryResponse) Reset() {
+	*x = MeasureHistoryResponse{}
+	mi := &file_varvepb_varve_proto_msgTypes[89]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MeasureHistoryResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MeasureHistoryResponse) ProtoMessage() {}
+
+func (x *MeasureHistoryResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_varvepb_varve_proto_msgTypes[89]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MeasureHistoryResponse.ProtoReflect.Descriptor instead.
+func (*MeasureHistoryResponse) Descriptor() ([]byte, []int) {
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{89}
+}
+
+func (x *MeasureHistoryResponse) GetFolders() []*FolderHistory {
+	if x != nil {
+		return x.Folders
+	}
+	return nil
+}
+
+func (x *MeasureHistoryResponse) GetSnapshots() []*SnapshotHistory {
+	if x != nil {
+		return x.Snapshots
+	}
+	return nil
+}
+
+func (x *MeasureHistoryResponse) GetUpTo() uint64 {
+	if x != nil {
+		return x.UpTo
+	}
+	return 0
+}
+
+func (x *MeasureHistoryResponse) GetNext() []byte {
+	if x != nil {
+		return x.Next
+	}
+	return nil
+}
+
+// FolderHistory counts each file under the first of these that keeps it.
+type FolderHistory struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One just under the folder that was asked for, or that itself for the files which lie in it.
+	Path          string `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	Files         uint64 `protobuf:"varint,2,opt,name=files,proto3" json:"files,omitempty"`
+	SnapshotBytes uint64 `protobuf:"varint,3,opt,name=snapshot_bytes,json=snapshotBytes,proto3" json:"snapshot_bytes,omitempty"`
+	// By keep_versions or keep_for_ms, or since nothing expires.
+	RetainedBytes uint64 `protobuf:"varint,4,opt,name=retained_bytes,json=retainedBytes,proto3" json:"retained_bytes,omitempty"`
+	// By keep_hourly_ms or keep_daily_ms.
+	ThinnedBytes uint64 `protobuf:"varint,5,opt,name=thinned_bytes,json=thinnedBytes,proto3" json:"thinned_bytes,omitempty"`
+	// By branches and open transactions, or until collection comes to them.
+	OtherBytes    uint64 `protobuf:"varint,6,opt,name=other_bytes,json=otherBytes,proto3" json:"other_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FolderHistory) Reset() {
+	*x = FolderHistory{}
+	mi := &file_varvepb_varve_proto_msgTypes[90]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FolderHistory) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FolderHistory) ProtoMessage() {}
+
+func (x *FolderHistory) ProtoReflect() protoreflect.Message {
+	mi := &file_varvepb_varve_proto_msgTypes[90]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FolderHistory.ProtoReflect.Descriptor instead.
+func (*FolderHistory) Descriptor() ([]byte, []int) {
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{90}
+}
+
+func (x *FolderHistory) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *FolderHistory) GetFiles() uint64 {
+	if x != nil {
+		return x.Files
+	}
+	return 0
+}
+
+func (x *FolderHistory) GetSnapshotBytes() uint64 {
+	if x != nil {
+		return x.SnapshotBytes
+	}
+	return 0
+}
+
+func (x *FolderHistory) GetRetainedBytes() uint64 {
+	if x != nil {
+		return x.RetainedBytes
+	}
+	return 0
+}
+
+func (x *FolderHistory) GetThinnedBytes() uint64 {
+	if x != nil {
+		return x.ThinnedBytes
+	}
+	return 0
+}
+
+func (x *FolderHistory) GetOtherBytes() uint64 {
+	if x != nil {
+		return x.OtherBytes
+	}
+	return 0
+}
+
+type SnapshotHistory struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Version uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	// What it has and the newest version has not, and the part of that which no other snapshot has.
+	Bytes         uint64 `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	OwnBytes      uint64 `protobuf:"varint,4,opt,name=own_bytes,json=ownBytes,proto3" json:"own_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SnapshotHistory) Reset() {
+	*x = SnapshotHistory{}
+	mi := &file_varvepb_varve_proto_msgTypes[91]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SnapshotHistory) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SnapshotHistory) ProtoMessage() {}
+
+func (x *SnapshotHistory) ProtoReflect() protoreflect.Message {
+	mi := &file_varvepb_varve_proto_msgTypes[91]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SnapshotHistory.ProtoReflect.Descriptor instead.
+func (*SnapshotHistory) Descriptor() ([]byte, []int) {
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{91}
+}
+
+func (x *SnapshotHistory) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *SnapshotHistory) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *SnapshotHistory) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *SnapshotHistory) GetOwnBytes() uint64 {
+	if x != nil {
+		return x.OwnBytes
+	}
+	return 0
+}
+
 type DiffRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Namespace string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
@@ -6675,7 +7141,7 @@ type DiffRequest struct {
 
 func (x *DiffRequest) Reset() {
 	*x = DiffRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[86]
+	mi := &file_varvepb_varve_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6687,7 +7153,7 @@ func (x *DiffRequest) String() string {
 func (*DiffRequest) ProtoMessage() {}
 
 func (x *DiffRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[86]
+	mi := &file_varvepb_varve_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6700,7 +7166,7 @@ func (x *DiffRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffRequest.ProtoReflect.Descriptor instead.
 func (*DiffRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{86}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *DiffRequest) GetNamespace() string {
@@ -6769,7 +7235,7 @@ type DiffResponse struct {
 
 func (x *DiffResponse) Reset() {
 	*x = DiffResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[87]
+	mi := &file_varvepb_varve_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6781,7 +7247,7 @@ func (x *DiffResponse) String() string {
 func (*DiffResponse) ProtoMessage() {}
 
 func (x *DiffResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[87]
+	mi := &file_varvepb_varve_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6794,7 +7260,7 @@ func (x *DiffResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffResponse.ProtoReflect.Descriptor instead.
 func (*DiffResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{87}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *DiffResponse) GetDifferences() []*Difference {
@@ -6853,7 +7319,7 @@ type Contested struct {
 
 func (x *Contested) Reset() {
 	*x = Contested{}
-	mi := &file_varvepb_varve_proto_msgTypes[88]
+	mi := &file_varvepb_varve_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6865,7 +7331,7 @@ func (x *Contested) String() string {
 func (*Contested) ProtoMessage() {}
 
 func (x *Contested) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[88]
+	mi := &file_varvepb_varve_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6878,7 +7344,7 @@ func (x *Contested) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Contested.ProtoReflect.Descriptor instead.
 func (*Contested) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{88}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *Contested) GetPath() string {
@@ -6917,7 +7383,7 @@ type Difference struct {
 
 func (x *Difference) Reset() {
 	*x = Difference{}
-	mi := &file_varvepb_varve_proto_msgTypes[89]
+	mi := &file_varvepb_varve_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6929,7 +7395,7 @@ func (x *Difference) String() string {
 func (*Difference) ProtoMessage() {}
 
 func (x *Difference) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[89]
+	mi := &file_varvepb_varve_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6942,7 +7408,7 @@ func (x *Difference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Difference.ProtoReflect.Descriptor instead.
 func (*Difference) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{89}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *Difference) GetPath() string {
@@ -6993,7 +7459,7 @@ type FindBlocksRequest struct {
 
 func (x *FindBlocksRequest) Reset() {
 	*x = FindBlocksRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[90]
+	mi := &file_varvepb_varve_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7005,7 +7471,7 @@ func (x *FindBlocksRequest) String() string {
 func (*FindBlocksRequest) ProtoMessage() {}
 
 func (x *FindBlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[90]
+	mi := &file_varvepb_varve_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7018,7 +7484,7 @@ func (x *FindBlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindBlocksRequest.ProtoReflect.Descriptor instead.
 func (*FindBlocksRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{90}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{96}
 }
 
 func (x *FindBlocksRequest) GetNamespace() string {
@@ -7052,7 +7518,7 @@ type FindBlocksResponse struct {
 
 func (x *FindBlocksResponse) Reset() {
 	*x = FindBlocksResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[91]
+	mi := &file_varvepb_varve_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7064,7 +7530,7 @@ func (x *FindBlocksResponse) String() string {
 func (*FindBlocksResponse) ProtoMessage() {}
 
 func (x *FindBlocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[91]
+	mi := &file_varvepb_varve_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7077,7 +7543,7 @@ func (x *FindBlocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindBlocksResponse.ProtoReflect.Descriptor instead.
 func (*FindBlocksResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{91}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{97}
 }
 
 func (x *FindBlocksResponse) GetFound() []bool {
@@ -7117,7 +7583,7 @@ type BeginTransactionRequest struct {
 
 func (x *BeginTransactionRequest) Reset() {
 	*x = BeginTransactionRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[92]
+	mi := &file_varvepb_varve_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7129,7 +7595,7 @@ func (x *BeginTransactionRequest) String() string {
 func (*BeginTransactionRequest) ProtoMessage() {}
 
 func (x *BeginTransactionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[92]
+	mi := &file_varvepb_varve_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7142,7 +7608,7 @@ func (x *BeginTransactionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginTransactionRequest.ProtoReflect.Descriptor instead.
 func (*BeginTransactionRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{92}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{98}
 }
 
 func (x *BeginTransactionRequest) GetNamespace() string {
@@ -7246,7 +7712,7 @@ type CommitTransactionRequest struct {
 
 func (x *CommitTransactionRequest) Reset() {
 	*x = CommitTransactionRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[93]
+	mi := &file_varvepb_varve_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7258,7 +7724,7 @@ func (x *CommitTransactionRequest) String() string {
 func (*CommitTransactionRequest) ProtoMessage() {}
 
 func (x *CommitTransactionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[93]
+	mi := &file_varvepb_varve_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7271,7 +7737,7 @@ func (x *CommitTransactionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitTransactionRequest.ProtoReflect.Descriptor instead.
 func (*CommitTransactionRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{93}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{99}
 }
 
 func (x *CommitTransactionRequest) GetNamespace() string {
@@ -7323,7 +7789,7 @@ type TransactionRequest struct {
 
 func (x *TransactionRequest) Reset() {
 	*x = TransactionRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[94]
+	mi := &file_varvepb_varve_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7335,7 +7801,7 @@ func (x *TransactionRequest) String() string {
 func (*TransactionRequest) ProtoMessage() {}
 
 func (x *TransactionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[94]
+	mi := &file_varvepb_varve_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7348,7 +7814,7 @@ func (x *TransactionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionRequest.ProtoReflect.Descriptor instead.
 func (*TransactionRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{94}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{100}
 }
 
 func (x *TransactionRequest) GetNamespace() string {
@@ -7387,7 +7853,7 @@ type AbortTransactionResponse struct {
 
 func (x *AbortTransactionResponse) Reset() {
 	*x = AbortTransactionResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[95]
+	mi := &file_varvepb_varve_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7399,7 +7865,7 @@ func (x *AbortTransactionResponse) String() string {
 func (*AbortTransactionResponse) ProtoMessage() {}
 
 func (x *AbortTransactionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[95]
+	mi := &file_varvepb_varve_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7412,7 +7878,7 @@ func (x *AbortTransactionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortTransactionResponse.ProtoReflect.Descriptor instead.
 func (*AbortTransactionResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{95}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{101}
 }
 
 type ListTransactionsRequest struct {
@@ -7433,7 +7899,7 @@ type ListTransactionsRequest struct {
 
 func (x *ListTransactionsRequest) Reset() {
 	*x = ListTransactionsRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[96]
+	mi := &file_varvepb_varve_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7445,7 +7911,7 @@ func (x *ListTransactionsRequest) String() string {
 func (*ListTransactionsRequest) ProtoMessage() {}
 
 func (x *ListTransactionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[96]
+	mi := &file_varvepb_varve_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7458,7 +7924,7 @@ func (x *ListTransactionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTransactionsRequest.ProtoReflect.Descriptor instead.
 func (*ListTransactionsRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{96}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{102}
 }
 
 func (x *ListTransactionsRequest) GetNamespace() string {
@@ -7516,7 +7982,7 @@ type ListTransactionsResponse struct {
 
 func (x *ListTransactionsResponse) Reset() {
 	*x = ListTransactionsResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[97]
+	mi := &file_varvepb_varve_proto_msgTypes[103]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7528,7 +7994,7 @@ func (x *ListTransactionsResponse) String() string {
 func (*ListTransactionsResponse) ProtoMessage() {}
 
 func (x *ListTransactionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[97]
+	mi := &file_varvepb_varve_proto_msgTypes[103]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7541,7 +8007,7 @@ func (x *ListTransactionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTransactionsResponse.ProtoReflect.Descriptor instead.
 func (*ListTransactionsResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{97}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{103}
 }
 
 func (x *ListTransactionsResponse) GetTransactions() []*Transaction {
@@ -7587,7 +8053,7 @@ type Transaction struct {
 
 func (x *Transaction) Reset() {
 	*x = Transaction{}
-	mi := &file_varvepb_varve_proto_msgTypes[98]
+	mi := &file_varvepb_varve_proto_msgTypes[104]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7599,7 +8065,7 @@ func (x *Transaction) String() string {
 func (*Transaction) ProtoMessage() {}
 
 func (x *Transaction) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[98]
+	mi := &file_varvepb_varve_proto_msgTypes[104]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7612,7 +8078,7 @@ func (x *Transaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transaction.ProtoReflect.Descriptor instead.
 func (*Transaction) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{98}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{104}
 }
 
 func (x *Transaction) GetRef() string {
@@ -7696,7 +8162,7 @@ type AuditRequest struct {
 
 func (x *AuditRequest) Reset() {
 	*x = AuditRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[99]
+	mi := &file_varvepb_varve_proto_msgTypes[105]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7708,7 +8174,7 @@ func (x *AuditRequest) String() string {
 func (*AuditRequest) ProtoMessage() {}
 
 func (x *AuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[99]
+	mi := &file_varvepb_varve_proto_msgTypes[105]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7721,7 +8187,7 @@ func (x *AuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRequest.ProtoReflect.Descriptor instead.
 func (*AuditRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{99}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{105}
 }
 
 func (x *AuditRequest) GetNamespace() string {
@@ -7764,7 +8230,7 @@ type AuditResponse struct {
 
 func (x *AuditResponse) Reset() {
 	*x = AuditResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[100]
+	mi := &file_varvepb_varve_proto_msgTypes[106]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7776,7 +8242,7 @@ func (x *AuditResponse) String() string {
 func (*AuditResponse) ProtoMessage() {}
 
 func (x *AuditResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[100]
+	mi := &file_varvepb_varve_proto_msgTypes[106]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7789,7 +8255,7 @@ func (x *AuditResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditResponse.ProtoReflect.Descriptor instead.
 func (*AuditResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{100}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{106}
 }
 
 func (x *AuditResponse) GetClean() bool {
@@ -7907,7 +8373,7 @@ type FeedRequest struct {
 
 func (x *FeedRequest) Reset() {
 	*x = FeedRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[101]
+	mi := &file_varvepb_varve_proto_msgTypes[107]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7919,7 +8385,7 @@ func (x *FeedRequest) String() string {
 func (*FeedRequest) ProtoMessage() {}
 
 func (x *FeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[101]
+	mi := &file_varvepb_varve_proto_msgTypes[107]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7932,7 +8398,7 @@ func (x *FeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedRequest.ProtoReflect.Descriptor instead.
 func (*FeedRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{101}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{107}
 }
 
 func (x *FeedRequest) GetNamespace() string {
@@ -8009,7 +8475,7 @@ type FeedResponse struct {
 
 func (x *FeedResponse) Reset() {
 	*x = FeedResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[102]
+	mi := &file_varvepb_varve_proto_msgTypes[108]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8021,7 +8487,7 @@ func (x *FeedResponse) String() string {
 func (*FeedResponse) ProtoMessage() {}
 
 func (x *FeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[102]
+	mi := &file_varvepb_varve_proto_msgTypes[108]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8034,7 +8500,7 @@ func (x *FeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedResponse.ProtoReflect.Descriptor instead.
 func (*FeedResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{102}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{108}
 }
 
 func (x *FeedResponse) GetVersions() []*FeedVersion {
@@ -8090,7 +8556,7 @@ type FeedKeysRequest struct {
 
 func (x *FeedKeysRequest) Reset() {
 	*x = FeedKeysRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[103]
+	mi := &file_varvepb_varve_proto_msgTypes[109]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8102,7 +8568,7 @@ func (x *FeedKeysRequest) String() string {
 func (*FeedKeysRequest) ProtoMessage() {}
 
 func (x *FeedKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[103]
+	mi := &file_varvepb_varve_proto_msgTypes[109]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8115,7 +8581,7 @@ func (x *FeedKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedKeysRequest.ProtoReflect.Descriptor instead.
 func (*FeedKeysRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{103}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{109}
 }
 
 func (x *FeedKeysRequest) GetNamespace() string {
@@ -8147,7 +8613,7 @@ type UsedKeys struct {
 
 func (x *UsedKeys) Reset() {
 	*x = UsedKeys{}
-	mi := &file_varvepb_varve_proto_msgTypes[104]
+	mi := &file_varvepb_varve_proto_msgTypes[110]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8159,7 +8625,7 @@ func (x *UsedKeys) String() string {
 func (*UsedKeys) ProtoMessage() {}
 
 func (x *UsedKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[104]
+	mi := &file_varvepb_varve_proto_msgTypes[110]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8172,7 +8638,7 @@ func (x *UsedKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsedKeys.ProtoReflect.Descriptor instead.
 func (*UsedKeys) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{104}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{110}
 }
 
 func (x *UsedKeys) GetListed() []*UsedKey {
@@ -8209,7 +8675,7 @@ type UsedKey struct {
 
 func (x *UsedKey) Reset() {
 	*x = UsedKey{}
-	mi := &file_varvepb_varve_proto_msgTypes[105]
+	mi := &file_varvepb_varve_proto_msgTypes[111]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8221,7 +8687,7 @@ func (x *UsedKey) String() string {
 func (*UsedKey) ProtoMessage() {}
 
 func (x *UsedKey) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[105]
+	mi := &file_varvepb_varve_proto_msgTypes[111]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8234,7 +8700,7 @@ func (x *UsedKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsedKey.ProtoReflect.Descriptor instead.
 func (*UsedKey) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{105}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{111}
 }
 
 func (x *UsedKey) GetSha256() []byte {
@@ -8269,7 +8735,7 @@ type KeysPlace struct {
 
 func (x *KeysPlace) Reset() {
 	*x = KeysPlace{}
-	mi := &file_varvepb_varve_proto_msgTypes[106]
+	mi := &file_varvepb_varve_proto_msgTypes[112]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8281,7 +8747,7 @@ func (x *KeysPlace) String() string {
 func (*KeysPlace) ProtoMessage() {}
 
 func (x *KeysPlace) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[106]
+	mi := &file_varvepb_varve_proto_msgTypes[112]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8294,7 +8760,7 @@ func (x *KeysPlace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeysPlace.ProtoReflect.Descriptor instead.
 func (*KeysPlace) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{106}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{112}
 }
 
 func (x *KeysPlace) GetLoggedMs() uint64 {
@@ -8324,7 +8790,7 @@ type EndedBranches struct {
 
 func (x *EndedBranches) Reset() {
 	*x = EndedBranches{}
-	mi := &file_varvepb_varve_proto_msgTypes[107]
+	mi := &file_varvepb_varve_proto_msgTypes[113]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8336,7 +8802,7 @@ func (x *EndedBranches) String() string {
 func (*EndedBranches) ProtoMessage() {}
 
 func (x *EndedBranches) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[107]
+	mi := &file_varvepb_varve_proto_msgTypes[113]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8349,7 +8815,7 @@ func (x *EndedBranches) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedBranches.ProtoReflect.Descriptor instead.
 func (*EndedBranches) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{107}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{113}
 }
 
 func (x *EndedBranches) GetListed() []*EndedBranch {
@@ -8381,7 +8847,7 @@ type EndedBranch struct {
 
 func (x *EndedBranch) Reset() {
 	*x = EndedBranch{}
-	mi := &file_varvepb_varve_proto_msgTypes[108]
+	mi := &file_varvepb_varve_proto_msgTypes[114]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8393,7 +8859,7 @@ func (x *EndedBranch) String() string {
 func (*EndedBranch) ProtoMessage() {}
 
 func (x *EndedBranch) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[108]
+	mi := &file_varvepb_varve_proto_msgTypes[114]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8406,7 +8872,7 @@ func (x *EndedBranch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedBranch.ProtoReflect.Descriptor instead.
 func (*EndedBranch) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{108}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{114}
 }
 
 func (x *EndedBranch) GetName() string {
@@ -8461,7 +8927,7 @@ type Deletions struct {
 
 func (x *Deletions) Reset() {
 	*x = Deletions{}
-	mi := &file_varvepb_varve_proto_msgTypes[109]
+	mi := &file_varvepb_varve_proto_msgTypes[115]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8473,7 +8939,7 @@ func (x *Deletions) String() string {
 func (*Deletions) ProtoMessage() {}
 
 func (x *Deletions) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[109]
+	mi := &file_varvepb_varve_proto_msgTypes[115]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8486,7 +8952,7 @@ func (x *Deletions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deletions.ProtoReflect.Descriptor instead.
 func (*Deletions) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{109}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{115}
 }
 
 func (x *Deletions) GetUpTo() uint64 {
@@ -8535,7 +9001,7 @@ type Deletion struct {
 
 func (x *Deletion) Reset() {
 	*x = Deletion{}
-	mi := &file_varvepb_varve_proto_msgTypes[110]
+	mi := &file_varvepb_varve_proto_msgTypes[116]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8547,7 +9013,7 @@ func (x *Deletion) String() string {
 func (*Deletion) ProtoMessage() {}
 
 func (x *Deletion) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[110]
+	mi := &file_varvepb_varve_proto_msgTypes[116]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8560,7 +9026,7 @@ func (x *Deletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deletion.ProtoReflect.Descriptor instead.
 func (*Deletion) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{110}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{116}
 }
 
 func (x *Deletion) GetPath() string {
@@ -8603,7 +9069,7 @@ type FeedVersion struct {
 
 func (x *FeedVersion) Reset() {
 	*x = FeedVersion{}
-	mi := &file_varvepb_varve_proto_msgTypes[111]
+	mi := &file_varvepb_varve_proto_msgTypes[117]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8615,7 +9081,7 @@ func (x *FeedVersion) String() string {
 func (*FeedVersion) ProtoMessage() {}
 
 func (x *FeedVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[111]
+	mi := &file_varvepb_varve_proto_msgTypes[117]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8628,7 +9094,7 @@ func (x *FeedVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedVersion.ProtoReflect.Descriptor instead.
 func (*FeedVersion) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{111}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{117}
 }
 
 func (x *FeedVersion) GetEntry() *LogEntry {
@@ -8688,7 +9154,7 @@ type FeedChange struct {
 
 func (x *FeedChange) Reset() {
 	*x = FeedChange{}
-	mi := &file_varvepb_varve_proto_msgTypes[112]
+	mi := &file_varvepb_varve_proto_msgTypes[118]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8700,7 +9166,7 @@ func (x *FeedChange) String() string {
 func (*FeedChange) ProtoMessage() {}
 
 func (x *FeedChange) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[112]
+	mi := &file_varvepb_varve_proto_msgTypes[118]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8713,7 +9179,7 @@ func (x *FeedChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedChange.ProtoReflect.Descriptor instead.
 func (*FeedChange) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{112}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{118}
 }
 
 func (x *FeedChange) GetFile() *File {
@@ -8763,7 +9229,7 @@ type MergeRules struct {
 
 func (x *MergeRules) Reset() {
 	*x = MergeRules{}
-	mi := &file_varvepb_varve_proto_msgTypes[113]
+	mi := &file_varvepb_varve_proto_msgTypes[119]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8775,7 +9241,7 @@ func (x *MergeRules) String() string {
 func (*MergeRules) ProtoMessage() {}
 
 func (x *MergeRules) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[113]
+	mi := &file_varvepb_varve_proto_msgTypes[119]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8788,7 +9254,7 @@ func (x *MergeRules) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeRules.ProtoReflect.Descriptor instead.
 func (*MergeRules) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{113}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{119}
 }
 
 func (x *MergeRules) GetConditional() bool {
@@ -8844,7 +9310,7 @@ type Mirror struct {
 
 func (x *Mirror) Reset() {
 	*x = Mirror{}
-	mi := &file_varvepb_varve_proto_msgTypes[114]
+	mi := &file_varvepb_varve_proto_msgTypes[120]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8856,7 +9322,7 @@ func (x *Mirror) String() string {
 func (*Mirror) ProtoMessage() {}
 
 func (x *Mirror) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[114]
+	mi := &file_varvepb_varve_proto_msgTypes[120]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8869,7 +9335,7 @@ func (x *Mirror) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mirror.ProtoReflect.Descriptor instead.
 func (*Mirror) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{114}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{120}
 }
 
 func (x *Mirror) GetSourceId() uint64 {
@@ -8926,7 +9392,7 @@ type StagedVersion struct {
 
 func (x *StagedVersion) Reset() {
 	*x = StagedVersion{}
-	mi := &file_varvepb_varve_proto_msgTypes[115]
+	mi := &file_varvepb_varve_proto_msgTypes[121]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8938,7 +9404,7 @@ func (x *StagedVersion) String() string {
 func (*StagedVersion) ProtoMessage() {}
 
 func (x *StagedVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[115]
+	mi := &file_varvepb_varve_proto_msgTypes[121]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8951,7 +9417,7 @@ func (x *StagedVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagedVersion.ProtoReflect.Descriptor instead.
 func (*StagedVersion) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{115}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{121}
 }
 
 func (x *StagedVersion) GetEntry() *LogEntry {
@@ -9001,7 +9467,7 @@ type ImportRequest struct {
 
 func (x *ImportRequest) Reset() {
 	*x = ImportRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[116]
+	mi := &file_varvepb_varve_proto_msgTypes[122]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9013,7 +9479,7 @@ func (x *ImportRequest) String() string {
 func (*ImportRequest) ProtoMessage() {}
 
 func (x *ImportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[116]
+	mi := &file_varvepb_varve_proto_msgTypes[122]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9026,7 +9492,7 @@ func (x *ImportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportRequest.ProtoReflect.Descriptor instead.
 func (*ImportRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{116}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{122}
 }
 
 func (x *ImportRequest) GetNamespace() string {
@@ -9243,7 +9709,7 @@ type ImportVersions struct {
 
 func (x *ImportVersions) Reset() {
 	*x = ImportVersions{}
-	mi := &file_varvepb_varve_proto_msgTypes[117]
+	mi := &file_varvepb_varve_proto_msgTypes[123]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9255,7 +9721,7 @@ func (x *ImportVersions) String() string {
 func (*ImportVersions) ProtoMessage() {}
 
 func (x *ImportVersions) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[117]
+	mi := &file_varvepb_varve_proto_msgTypes[123]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9268,7 +9734,7 @@ func (x *ImportVersions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportVersions.ProtoReflect.Descriptor instead.
 func (*ImportVersions) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{117}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{123}
 }
 
 func (x *ImportVersions) GetVersions() []*FeedVersion {
@@ -9289,7 +9755,7 @@ type ImportBegin struct {
 
 func (x *ImportBegin) Reset() {
 	*x = ImportBegin{}
-	mi := &file_varvepb_varve_proto_msgTypes[118]
+	mi := &file_varvepb_varve_proto_msgTypes[124]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9301,7 +9767,7 @@ func (x *ImportBegin) String() string {
 func (*ImportBegin) ProtoMessage() {}
 
 func (x *ImportBegin) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[118]
+	mi := &file_varvepb_varve_proto_msgTypes[124]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9314,7 +9780,7 @@ func (x *ImportBegin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportBegin.ProtoReflect.Descriptor instead.
 func (*ImportBegin) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{118}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{124}
 }
 
 func (x *ImportBegin) GetBranch() *Transaction {
@@ -9339,7 +9805,7 @@ type ImportPart struct {
 
 func (x *ImportPart) Reset() {
 	*x = ImportPart{}
-	mi := &file_varvepb_varve_proto_msgTypes[119]
+	mi := &file_varvepb_varve_proto_msgTypes[125]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9351,7 +9817,7 @@ func (x *ImportPart) String() string {
 func (*ImportPart) ProtoMessage() {}
 
 func (x *ImportPart) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[119]
+	mi := &file_varvepb_varve_proto_msgTypes[125]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9364,7 +9830,7 @@ func (x *ImportPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportPart.ProtoReflect.Descriptor instead.
 func (*ImportPart) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{119}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{125}
 }
 
 func (x *ImportPart) GetTransaction() string {
@@ -9407,7 +9873,7 @@ type ImportLost struct {
 
 func (x *ImportLost) Reset() {
 	*x = ImportLost{}
-	mi := &file_varvepb_varve_proto_msgTypes[120]
+	mi := &file_varvepb_varve_proto_msgTypes[126]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9419,7 +9885,7 @@ func (x *ImportLost) String() string {
 func (*ImportLost) ProtoMessage() {}
 
 func (x *ImportLost) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[120]
+	mi := &file_varvepb_varve_proto_msgTypes[126]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9432,7 +9898,7 @@ func (x *ImportLost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportLost.ProtoReflect.Descriptor instead.
 func (*ImportLost) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{120}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{126}
 }
 
 func (x *ImportLost) GetTransaction() string {
@@ -9459,7 +9925,7 @@ type ImportSnapshots struct {
 
 func (x *ImportSnapshots) Reset() {
 	*x = ImportSnapshots{}
-	mi := &file_varvepb_varve_proto_msgTypes[121]
+	mi := &file_varvepb_varve_proto_msgTypes[127]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9471,7 +9937,7 @@ func (x *ImportSnapshots) String() string {
 func (*ImportSnapshots) ProtoMessage() {}
 
 func (x *ImportSnapshots) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[121]
+	mi := &file_varvepb_varve_proto_msgTypes[127]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9484,7 +9950,7 @@ func (x *ImportSnapshots) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportSnapshots.ProtoReflect.Descriptor instead.
 func (*ImportSnapshots) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{121}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{127}
 }
 
 func (x *ImportSnapshots) GetSnapshots() []*Snapshot {
@@ -9505,7 +9971,7 @@ type ImportKept struct {
 
 func (x *ImportKept) Reset() {
 	*x = ImportKept{}
-	mi := &file_varvepb_varve_proto_msgTypes[122]
+	mi := &file_varvepb_varve_proto_msgTypes[128]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9517,7 +9983,7 @@ func (x *ImportKept) String() string {
 func (*ImportKept) ProtoMessage() {}
 
 func (x *ImportKept) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[122]
+	mi := &file_varvepb_varve_proto_msgTypes[128]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9530,7 +9996,7 @@ func (x *ImportKept) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportKept.ProtoReflect.Descriptor instead.
 func (*ImportKept) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{122}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{128}
 }
 
 func (x *ImportKept) GetListed() []*Kept {
@@ -9557,7 +10023,7 @@ type ImportFinish struct {
 
 func (x *ImportFinish) Reset() {
 	*x = ImportFinish{}
-	mi := &file_varvepb_varve_proto_msgTypes[123]
+	mi := &file_varvepb_varve_proto_msgTypes[129]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9569,7 +10035,7 @@ func (x *ImportFinish) String() string {
 func (*ImportFinish) ProtoMessage() {}
 
 func (x *ImportFinish) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[123]
+	mi := &file_varvepb_varve_proto_msgTypes[129]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9582,7 +10048,7 @@ func (x *ImportFinish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportFinish.ProtoReflect.Descriptor instead.
 func (*ImportFinish) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{123}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{129}
 }
 
 func (x *ImportFinish) GetHead() uint64 {
@@ -9621,7 +10087,7 @@ type GetUpgradeRequest struct {
 
 func (x *GetUpgradeRequest) Reset() {
 	*x = GetUpgradeRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[124]
+	mi := &file_varvepb_varve_proto_msgTypes[130]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9633,7 +10099,7 @@ func (x *GetUpgradeRequest) String() string {
 func (*GetUpgradeRequest) ProtoMessage() {}
 
 func (x *GetUpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[124]
+	mi := &file_varvepb_varve_proto_msgTypes[130]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9646,7 +10112,7 @@ func (x *GetUpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUpgradeRequest.ProtoReflect.Descriptor instead.
 func (*GetUpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{124}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{130}
 }
 
 type FinishUpgradeRequest struct {
@@ -9657,7 +10123,7 @@ type FinishUpgradeRequest struct {
 
 func (x *FinishUpgradeRequest) Reset() {
 	*x = FinishUpgradeRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[125]
+	mi := &file_varvepb_varve_proto_msgTypes[131]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9669,7 +10135,7 @@ func (x *FinishUpgradeRequest) String() string {
 func (*FinishUpgradeRequest) ProtoMessage() {}
 
 func (x *FinishUpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[125]
+	mi := &file_varvepb_varve_proto_msgTypes[131]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9682,7 +10148,7 @@ func (x *FinishUpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishUpgradeRequest.ProtoReflect.Descriptor instead.
 func (*FinishUpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{125}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{131}
 }
 
 type Upgrade struct {
@@ -9705,7 +10171,7 @@ type Upgrade struct {
 
 func (x *Upgrade) Reset() {
 	*x = Upgrade{}
-	mi := &file_varvepb_varve_proto_msgTypes[126]
+	mi := &file_varvepb_varve_proto_msgTypes[132]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9717,7 +10183,7 @@ func (x *Upgrade) String() string {
 func (*Upgrade) ProtoMessage() {}
 
 func (x *Upgrade) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[126]
+	mi := &file_varvepb_varve_proto_msgTypes[132]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9730,7 +10196,7 @@ func (x *Upgrade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upgrade.ProtoReflect.Descriptor instead.
 func (*Upgrade) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{126}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{132}
 }
 
 func (x *Upgrade) GetLevel() uint32 {
@@ -9796,7 +10262,7 @@ type LeftBehind struct {
 
 func (x *LeftBehind) Reset() {
 	*x = LeftBehind{}
-	mi := &file_varvepb_varve_proto_msgTypes[127]
+	mi := &file_varvepb_varve_proto_msgTypes[133]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9808,7 +10274,7 @@ func (x *LeftBehind) String() string {
 func (*LeftBehind) ProtoMessage() {}
 
 func (x *LeftBehind) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[127]
+	mi := &file_varvepb_varve_proto_msgTypes[133]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9821,7 +10287,7 @@ func (x *LeftBehind) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeftBehind.ProtoReflect.Descriptor instead.
 func (*LeftBehind) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{127}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{133}
 }
 
 func (x *LeftBehind) GetWhat() string {
@@ -9857,7 +10323,7 @@ type NodeBuild struct {
 
 func (x *NodeBuild) Reset() {
 	*x = NodeBuild{}
-	mi := &file_varvepb_varve_proto_msgTypes[128]
+	mi := &file_varvepb_varve_proto_msgTypes[134]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9869,7 +10335,7 @@ func (x *NodeBuild) String() string {
 func (*NodeBuild) ProtoMessage() {}
 
 func (x *NodeBuild) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[128]
+	mi := &file_varvepb_varve_proto_msgTypes[134]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9882,7 +10348,7 @@ func (x *NodeBuild) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeBuild.ProtoReflect.Descriptor instead.
 func (*NodeBuild) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{128}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{134}
 }
 
 func (x *NodeBuild) GetName() string {
@@ -10014,8 +10480,7 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"seen_epoch\x18d \x01(\x04H\x00R\tseenEpoch\x88\x01\x01B\r\n" +
 	"\v_seen_epoch\"\x13\n" +
 	"\x11SetPublicResponse\"\x0f\n" +
-	"\rStatusRequest\"\xfc\n" +
-	"\n" +
+	"\rStatusRequest\"\x9c\f\n" +
 	"\x0eStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x16\n" +
@@ -10056,7 +10521,10 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\fwrite_p99_ms\x18$ \x01(\rR\n" +
 	"writeP99Ms\x12G\n" +
 	"\x11open_transactions\x18x \x03(\v2\x1a.varve.v1.OpenTransactionsR\x10openTransactions\x12,\n" +
-	"\abalance\x18\x91\x01 \x01(\v2\x11.varve.v1.BalanceR\abalance\x1a9\n" +
+	"\abalance\x18\x91\x01 \x01(\v2\x11.varve.v1.BalanceR\abalance\x127\n" +
+	"\rmeta_forecast\x18y \x01(\v2\x12.varve.v1.ForecastR\fmetaForecast\x129\n" +
+	"\x0estore_forecast\x18z \x01(\v2\x12.varve.v1.ForecastR\rstoreForecast\x12*\n" +
+	"\agrowing\x18{ \x03(\v2\x10.varve.v1.GrowthR\agrowing\x1a9\n" +
 	"\vBuildsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1aD\n" +
@@ -10097,7 +10565,15 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\x05count\x18\x03 \x01(\x04R\x05count\x12!\n" +
 	"\fstaged_bytes\x18\x04 \x01(\x04R\vstagedBytes\x12\x1d\n" +
 	"\n" +
-	"near_limit\x18\x05 \x01(\bR\tnearLimit\"\x80\x01\n" +
+	"near_limit\x18\x05 \x01(\bR\tnearLimit\"e\n" +
+	"\bForecast\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12\"\n" +
+	"\rbytes_per_day\x18\x02 \x01(\x04R\vbytesPerDay\x12!\n" +
+	"\fseconds_left\x18\x03 \x01(\x04R\vsecondsLeft\"\x82\x01\n" +
+	"\x06Growth\x12\x1c\n" +
+	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12+\n" +
+	"\x12meta_bytes_per_day\x18\x02 \x01(\x04R\x0fmetaBytesPerDay\x12-\n" +
+	"\x13store_bytes_per_day\x18\x03 \x01(\x04R\x10storeBytesPerDay\"\x80\x01\n" +
 	"\x04Home\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\tR\x05nodes\x12\x1a\n" +
 	"\bgateways\x18\x02 \x03(\tR\bgateways\x12\x1e\n" +
@@ -10412,13 +10888,14 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\x05limit\x18\x06 \x01(\rR\x05limit\x12\x16\n" +
 	"\x06blocks\x18\a \x01(\bR\x06blocks\x12\x1a\n" +
 	"\bmetadata\x18\b \x01(\bR\bmetadata\x12\x14\n" +
-	"\x05paths\x18i \x03(\tR\x05paths\"\x86\x01\n" +
+	"\x05paths\x18i \x03(\tR\x05paths\"\x9e\x01\n" +
 	"\fListResponse\x12$\n" +
 	"\x05files\x18\x01 \x03(\v2\x0e.varve.v1.FileR\x05files\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x04R\x02at\x12\x12\n" +
 	"\x04next\x18\x03 \x01(\fR\x04next\x12\x16\n" +
 	"\x06branch\x18\x04 \x01(\bR\x06branch\x12\x14\n" +
-	"\x05state\x18i \x01(\fR\x05state\"u\n" +
+	"\x05state\x18i \x01(\fR\x05state\x12\x16\n" +
+	"\x06folder\x18x \x01(\tR\x06folder\"u\n" +
 	"\x10ReadFilesRequest\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x10\n" +
 	"\x03ref\x18\x02 \x01(\tR\x03ref\x12\x14\n" +
@@ -10442,11 +10919,12 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x122\n" +
 	"\n" +
-	"request_id\x18\x03 \x01(\v2\x13.varve.v1.RequestIdR\trequestId\"c\n" +
+	"request_id\x18\x03 \x01(\v2\x13.varve.v1.RequestIdR\trequestId\"\x86\x01\n" +
 	"\x14ListSnapshotsRequest\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x19\n" +
-	"\aremoved\x18\x8e\x02 \x01(\bR\aremoved\"]\n" +
+	"\aremoved\x18\x8e\x02 \x01(\bR\aremoved\x12!\n" +
+	"\fwith_folders\x18x \x01(\bR\vwithFolders\"]\n" +
 	"\x15ListSnapshotsResponse\x120\n" +
 	"\tsnapshots\x18\x01 \x03(\v2\x12.varve.v1.SnapshotR\tsnapshots\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\tR\x04next\"\xbf\x01\n" +
@@ -10482,7 +10960,30 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\x04Kept\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05daily\x18\x02 \x01(\bR\x05daily\x12\"\n" +
-	"\runtil_unix_ms\x18\x03 \x01(\x03R\vuntilUnixMs\"\xbd\x01\n" +
+	"\runtil_unix_ms\x18\x03 \x01(\x03R\vuntilUnixMs\"v\n" +
+	"\x15MeasureHistoryRequest\x12\x1c\n" +
+	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x16\n" +
+	"\x06folder\x18\x02 \x01(\tR\x06folder\x12\x12\n" +
+	"\x04from\x18\x03 \x01(\fR\x04from\x12\x13\n" +
+	"\x05up_to\x18\x04 \x01(\x04R\x04upTo\"\xad\x01\n" +
+	"\x16MeasureHistoryResponse\x121\n" +
+	"\afolders\x18\x01 \x03(\v2\x17.varve.v1.FolderHistoryR\afolders\x127\n" +
+	"\tsnapshots\x18\x02 \x03(\v2\x19.varve.v1.SnapshotHistoryR\tsnapshots\x12\x13\n" +
+	"\x05up_to\x18\x03 \x01(\x04R\x04upTo\x12\x12\n" +
+	"\x04next\x18\x04 \x01(\fR\x04next\"\xcd\x01\n" +
+	"\rFolderHistory\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\tR\x04path\x12\x14\n" +
+	"\x05files\x18\x02 \x01(\x04R\x05files\x12%\n" +
+	"\x0esnapshot_bytes\x18\x03 \x01(\x04R\rsnapshotBytes\x12%\n" +
+	"\x0eretained_bytes\x18\x04 \x01(\x04R\rretainedBytes\x12#\n" +
+	"\rthinned_bytes\x18\x05 \x01(\x04R\fthinnedBytes\x12\x1f\n" +
+	"\vother_bytes\x18\x06 \x01(\x04R\n" +
+	"otherBytes\"r\n" +
+	"\x0fSnapshotHistory\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x14\n" +
+	"\x05bytes\x18\x03 \x01(\x04R\x05bytes\x12\x1b\n" +
+	"\town_bytes\x18\x04 \x01(\x04R\bownBytes\"\xbd\x01\n" +
 	"\vDiffRequest\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x19\n" +
 	"\bfrom_ref\x18\x02 \x01(\tR\afromRef\x12\x15\n" +
@@ -10759,7 +11260,7 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\x04NONE\x10\x00\x12\b\n" +
 	"\x04READ\x10\x01\x12\t\n" +
 	"\x05WRITE\x10\x02\x12\t\n" +
-	"\x05ADMIN\x10\x032\x84\x16\n" +
+	"\x05ADMIN\x10\x032\xd9\x16\n" +
 	"\x05Varve\x125\n" +
 	"\x04Init\x12\x15.varve.v1.InitRequest\x1a\x16.varve.v1.InitResponse\x12;\n" +
 	"\x06Status\x12\x17.varve.v1.StatusRequest\x1a\x18.varve.v1.StatusResponse\x12D\n" +
@@ -10790,7 +11291,8 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\x04List\x12\x15.varve.v1.ListRequest\x1a\x16.varve.v1.ListResponse\x12D\n" +
 	"\tReadFiles\x12\x1a.varve.v1.ReadFilesRequest\x1a\x1b.varve.v1.ReadFilesResponse\x122\n" +
 	"\x03Log\x12\x14.varve.v1.LogRequest\x1a\x15.varve.v1.LogResponse\x125\n" +
-	"\x04Diff\x12\x15.varve.v1.DiffRequest\x1a\x16.varve.v1.DiffResponse\x12G\n" +
+	"\x04Diff\x12\x15.varve.v1.DiffRequest\x1a\x16.varve.v1.DiffResponse\x12S\n" +
+	"\x0eMeasureHistory\x12\x1f.varve.v1.MeasureHistoryRequest\x1a .varve.v1.MeasureHistoryResponse\x12G\n" +
 	"\n" +
 	"FindBlocks\x12\x1b.varve.v1.FindBlocksRequest\x1a\x1c.varve.v1.FindBlocksResponse\x128\n" +
 	"\x05Audit\x12\x16.varve.v1.AuditRequest\x1a\x17.varve.v1.AuditResponse\x12A\n" +
@@ -10820,7 +11322,7 @@ func file_varvepb_varve_proto_rawDescGZIP() []byte {
 }
 
 var file_varvepb_varve_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_varvepb_varve_proto_msgTypes = make([]protoimpl.MessageInfo, 135)
+var file_varvepb_varve_proto_msgTypes = make([]protoimpl.MessageInfo, 141)
 var file_varvepb_varve_proto_goTypes = []any{
 	(Right)(0),                       // 0: varve.v1.Right
 	(EndedBranch_Role)(0),            // 1: varve.v1.EndedBranch.Role
@@ -10853,312 +11355,325 @@ var file_varvepb_varve_proto_goTypes = []any{
 	(*Backlog)(nil),                  // 28: varve.v1.Backlog
 	(*HotNamespace)(nil),             // 29: varve.v1.HotNamespace
 	(*OpenTransactions)(nil),         // 30: varve.v1.OpenTransactions
-	(*Home)(nil),                     // 31: varve.v1.Home
-	(*Problem)(nil),                  // 32: varve.v1.Problem
-	(*Node)(nil),                     // 33: varve.v1.Node
-	(*ListNodesRequest)(nil),         // 34: varve.v1.ListNodesRequest
-	(*ListNodesResponse)(nil),        // 35: varve.v1.ListNodesResponse
-	(*DrainNodeRequest)(nil),         // 36: varve.v1.DrainNodeRequest
-	(*GetDrainRequest)(nil),          // 37: varve.v1.GetDrainRequest
-	(*Drain)(nil),                    // 38: varve.v1.Drain
-	(*RemoveNodeRequest)(nil),        // 39: varve.v1.RemoveNodeRequest
-	(*NodeToRemove)(nil),             // 40: varve.v1.NodeToRemove
-	(*RemoveNodeResponse)(nil),       // 41: varve.v1.RemoveNodeResponse
-	(*Recovery)(nil),                 // 42: varve.v1.Recovery
-	(*RecoverNamespaceRequest)(nil),  // 43: varve.v1.RecoverNamespaceRequest
-	(*RecoverNamespaceResponse)(nil), // 44: varve.v1.RecoverNamespaceResponse
-	(*RecoverRootRequest)(nil),       // 45: varve.v1.RecoverRootRequest
-	(*RecoverRootResponse)(nil),      // 46: varve.v1.RecoverRootResponse
-	(*OkToStopRequest)(nil),          // 47: varve.v1.OkToStopRequest
-	(*OkToStopResponse)(nil),         // 48: varve.v1.OkToStopResponse
-	(*MaintainNodesRequest)(nil),     // 49: varve.v1.MaintainNodesRequest
-	(*MaintainNodesResponse)(nil),    // 50: varve.v1.MaintainNodesResponse
-	(*Scheme)(nil),                   // 51: varve.v1.Scheme
-	(*Settings)(nil),                 // 52: varve.v1.Settings
-	(*Namespace)(nil),                // 53: varve.v1.Namespace
-	(*CreateNamespaceRequest)(nil),   // 54: varve.v1.CreateNamespaceRequest
-	(*GetNamespaceRequest)(nil),      // 55: varve.v1.GetNamespaceRequest
-	(*ListNamespacesRequest)(nil),    // 56: varve.v1.ListNamespacesRequest
-	(*ListNamespacesResponse)(nil),   // 57: varve.v1.ListNamespacesResponse
-	(*UpdateNamespaceRequest)(nil),   // 58: varve.v1.UpdateNamespaceRequest
-	(*DeleteNamespaceRequest)(nil),   // 59: varve.v1.DeleteNamespaceRequest
-	(*DeleteNamespaceResponse)(nil),  // 60: varve.v1.DeleteNamespaceResponse
-	(*Change)(nil),                   // 61: varve.v1.Change
-	(*Seen)(nil),                     // 62: varve.v1.Seen
-	(*Put)(nil),                      // 63: varve.v1.Put
-	(*Delete)(nil),                   // 64: varve.v1.Delete
-	(*Copy)(nil),                     // 65: varve.v1.Copy
-	(*Restore)(nil),                  // 66: varve.v1.Restore
-	(*CommitOptions)(nil),            // 67: varve.v1.CommitOptions
-	(*CommitRequest)(nil),            // 68: varve.v1.CommitRequest
-	(*PublishPart)(nil),              // 69: varve.v1.PublishPart
-	(*SettleRequest)(nil),            // 70: varve.v1.SettleRequest
-	(*StatRequest)(nil),              // 71: varve.v1.StatRequest
-	(*StatResponse)(nil),             // 72: varve.v1.StatResponse
-	(*File)(nil),                     // 73: varve.v1.File
-	(*Block)(nil),                    // 74: varve.v1.Block
-	(*ListRequest)(nil),              // 75: varve.v1.ListRequest
-	(*ListResponse)(nil),             // 76: varve.v1.ListResponse
-	(*ReadFilesRequest)(nil),         // 77: varve.v1.ReadFilesRequest
-	(*ReadFilesResponse)(nil),        // 78: varve.v1.ReadFilesResponse
-	(*Content)(nil),                  // 79: varve.v1.Content
-	(*CreateSnapshotRequest)(nil),    // 80: varve.v1.CreateSnapshotRequest
-	(*DeleteSnapshotRequest)(nil),    // 81: varve.v1.DeleteSnapshotRequest
-	(*ListSnapshotsRequest)(nil),     // 82: varve.v1.ListSnapshotsRequest
-	(*ListSnapshotsResponse)(nil),    // 83: varve.v1.ListSnapshotsResponse
-	(*Snapshot)(nil),                 // 84: varve.v1.Snapshot
-	(*LogRequest)(nil),               // 85: varve.v1.LogRequest
-	(*LogResponse)(nil),              // 86: varve.v1.LogResponse
-	(*LogEntry)(nil),                 // 87: varve.v1.LogEntry
-	(*Kept)(nil),                     // 88: varve.v1.Kept
-	(*DiffRequest)(nil),              // 89: varve.v1.DiffRequest
-	(*DiffResponse)(nil),             // 90: varve.v1.DiffResponse
-	(*Contested)(nil),                // 91: varve.v1.Contested
-	(*Difference)(nil),               // 92: varve.v1.Difference
-	(*FindBlocksRequest)(nil),        // 93: varve.v1.FindBlocksRequest
-	(*FindBlocksResponse)(nil),       // 94: varve.v1.FindBlocksResponse
-	(*BeginTransactionRequest)(nil),  // 95: varve.v1.BeginTransactionRequest
-	(*CommitTransactionRequest)(nil), // 96: varve.v1.CommitTransactionRequest
-	(*TransactionRequest)(nil),       // 97: varve.v1.TransactionRequest
-	(*AbortTransactionResponse)(nil), // 98: varve.v1.AbortTransactionResponse
-	(*ListTransactionsRequest)(nil),  // 99: varve.v1.ListTransactionsRequest
-	(*ListTransactionsResponse)(nil), // 100: varve.v1.ListTransactionsResponse
-	(*Transaction)(nil),              // 101: varve.v1.Transaction
-	(*AuditRequest)(nil),             // 102: varve.v1.AuditRequest
-	(*AuditResponse)(nil),            // 103: varve.v1.AuditResponse
-	(*FeedRequest)(nil),              // 104: varve.v1.FeedRequest
-	(*FeedResponse)(nil),             // 105: varve.v1.FeedResponse
-	(*FeedKeysRequest)(nil),          // 106: varve.v1.FeedKeysRequest
-	(*UsedKeys)(nil),                 // 107: varve.v1.UsedKeys
-	(*UsedKey)(nil),                  // 108: varve.v1.UsedKey
-	(*KeysPlace)(nil),                // 109: varve.v1.KeysPlace
-	(*EndedBranches)(nil),            // 110: varve.v1.EndedBranches
-	(*EndedBranch)(nil),              // 111: varve.v1.EndedBranch
-	(*Deletions)(nil),                // 112: varve.v1.Deletions
-	(*Deletion)(nil),                 // 113: varve.v1.Deletion
-	(*FeedVersion)(nil),              // 114: varve.v1.FeedVersion
-	(*FeedChange)(nil),               // 115: varve.v1.FeedChange
-	(*MergeRules)(nil),               // 116: varve.v1.MergeRules
-	(*Mirror)(nil),                   // 117: varve.v1.Mirror
-	(*StagedVersion)(nil),            // 118: varve.v1.StagedVersion
-	(*ImportRequest)(nil),            // 119: varve.v1.ImportRequest
-	(*ImportVersions)(nil),           // 120: varve.v1.ImportVersions
-	(*ImportBegin)(nil),              // 121: varve.v1.ImportBegin
-	(*ImportPart)(nil),               // 122: varve.v1.ImportPart
-	(*ImportLost)(nil),               // 123: varve.v1.ImportLost
-	(*ImportSnapshots)(nil),          // 124: varve.v1.ImportSnapshots
-	(*ImportKept)(nil),               // 125: varve.v1.ImportKept
-	(*ImportFinish)(nil),             // 126: varve.v1.ImportFinish
-	(*GetUpgradeRequest)(nil),        // 127: varve.v1.GetUpgradeRequest
-	(*FinishUpgradeRequest)(nil),     // 128: varve.v1.FinishUpgradeRequest
-	(*Upgrade)(nil),                  // 129: varve.v1.Upgrade
-	(*LeftBehind)(nil),               // 130: varve.v1.LeftBehind
-	(*NodeBuild)(nil),                // 131: varve.v1.NodeBuild
-	nil,                              // 132: varve.v1.StatusResponse.BuildsEntry
-	nil,                              // 133: varve.v1.StatusResponse.RefusalsPerSecondEntry
-	nil,                              // 134: varve.v1.Put.MetadataEntry
-	nil,                              // 135: varve.v1.Put.S3HeadersEntry
-	nil,                              // 136: varve.v1.File.MetadataEntry
-	nil,                              // 137: varve.v1.File.S3HeadersEntry
+	(*Forecast)(nil),                 // 31: varve.v1.Forecast
+	(*Growth)(nil),                   // 32: varve.v1.Growth
+	(*Home)(nil),                     // 33: varve.v1.Home
+	(*Problem)(nil),                  // 34: varve.v1.Problem
+	(*Node)(nil),                     // 35: varve.v1.Node
+	(*ListNodesRequest)(nil),         // 36: varve.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),        // 37: varve.v1.ListNodesResponse
+	(*DrainNodeRequest)(nil),         // 38: varve.v1.DrainNodeRequest
+	(*GetDrainRequest)(nil),          // 39: varve.v1.GetDrainRequest
+	(*Drain)(nil),                    // 40: varve.v1.Drain
+	(*RemoveNodeRequest)(nil),        // 41: varve.v1.RemoveNodeRequest
+	(*NodeToRemove)(nil),             // 42: varve.v1.NodeToRemove
+	(*RemoveNodeResponse)(nil),       // 43: varve.v1.RemoveNodeResponse
+	(*Recovery)(nil),                 // 44: varve.v1.Recovery
+	(*RecoverNamespaceRequest)(nil),  // 45: varve.v1.RecoverNamespaceRequest
+	(*RecoverNamespaceResponse)(nil), // 46: varve.v1.RecoverNamespaceResponse
+	(*RecoverRootRequest)(nil),       // 47: varve.v1.RecoverRootRequest
+	(*RecoverRootResponse)(nil),      // 48: varve.v1.RecoverRootResponse
+	(*OkToStopRequest)(nil),          // 49: varve.v1.OkToStopRequest
+	(*OkToStopResponse)(nil),         // 50: varve.v1.OkToStopResponse
+	(*MaintainNodesRequest)(nil),     // 51: varve.v1.MaintainNodesRequest
+	(*MaintainNodesResponse)(nil),    // 52: varve.v1.MaintainNodesResponse
+	(*Scheme)(nil),                   // 53: varve.v1.Scheme
+	(*Settings)(nil),                 // 54: varve.v1.Settings
+	(*Namespace)(nil),                // 55: varve.v1.Namespace
+	(*CreateNamespaceRequest)(nil),   // 56: varve.v1.CreateNamespaceRequest
+	(*GetNamespaceRequest)(nil),      // 57: varve.v1.GetNamespaceRequest
+	(*ListNamespacesRequest)(nil),    // 58: varve.v1.ListNamespacesRequest
+	(*ListNamespacesResponse)(nil),   // 59: varve.v1.ListNamespacesResponse
+	(*UpdateNamespaceRequest)(nil),   // 60: varve.v1.UpdateNamespaceRequest
+	(*DeleteNamespaceRequest)(nil),   // 61: varve.v1.DeleteNamespaceRequest
+	(*DeleteNamespaceResponse)(nil),  // 62: varve.v1.DeleteNamespaceResponse
+	(*Change)(nil),                   // 63: varve.v1.Change
+	(*Seen)(nil),                     // 64: varve.v1.Seen
+	(*Put)(nil),                      // 65: varve.v1.Put
+	(*Delete)(nil),                   // 66: varve.v1.Delete
+	(*Copy)(nil),                     // 67: varve.v1.Copy
+	(*Restore)(nil),                  // 68: varve.v1.Restore
+	(*CommitOptions)(nil),            // 69: varve.v1.CommitOptions
+	(*CommitRequest)(nil),            // 70: varve.v1.CommitRequest
+	(*PublishPart)(nil),              // 71: varve.v1.PublishPart
+	(*SettleRequest)(nil),            // 72: varve.v1.SettleRequest
+	(*StatRequest)(nil),              // 73: varve.v1.StatRequest
+	(*StatResponse)(nil),             // 74: varve.v1.StatResponse
+	(*File)(nil),                     // 75: varve.v1.File
+	(*Block)(nil),                    // 76: varve.v1.Block
+	(*ListRequest)(nil),              // 77: varve.v1.ListRequest
+	(*ListResponse)(nil),             // 78: varve.v1.ListResponse
+	(*ReadFilesRequest)(nil),         // 79: varve.v1.ReadFilesRequest
+	(*ReadFilesResponse)(nil),        // 80: varve.v1.ReadFilesResponse
+	(*Content)(nil),                  // 81: varve.v1.Content
+	(*CreateSnapshotRequest)(nil),    // 82: varve.v1.CreateSnapshotRequest
+	(*DeleteSnapshotRequest)(nil),    // 83: varve.v1.DeleteSnapshotRequest
+	(*ListSnapshotsRequest)(nil),     // 84: varve.v1.ListSnapshotsRequest
+	(*ListSnapshotsResponse)(nil),    // 85: varve.v1.ListSnapshotsResponse
+	(*Snapshot)(nil),                 // 86: varve.v1.Snapshot
+	(*LogRequest)(nil),               // 87: varve.v1.LogRequest
+	(*LogResponse)(nil),              // 88: varve.v1.LogResponse
+	(*LogEntry)(nil),                 // 89: varve.v1.LogEntry
+	(*Kept)(nil),                     // 90: varve.v1.Kept
+	(*MeasureHistoryRequest)(nil),    // 91: varve.v1.MeasureHistoryRequest
+	(*MeasureHistoryResponse)(nil),   // 92: varve.v1.MeasureHistoryResponse
+	(*FolderHistory)(nil),            // 93: varve.v1.FolderHistory
+	(*SnapshotHistory)(nil),          // 94: varve.v1.SnapshotHistory
+	(*DiffRequest)(nil),              // 95: varve.v1.DiffRequest
+	(*DiffResponse)(nil),             // 96: varve.v1.DiffResponse
+	(*Contested)(nil),                // 97: varve.v1.Contested
+	(*Difference)(nil),               // 98: varve.v1.Difference
+	(*FindBlocksRequest)(nil),        // 99: varve.v1.FindBlocksRequest
+	(*FindBlocksResponse)(nil),       // 100: varve.v1.FindBlocksResponse
+	(*BeginTransactionRequest)(nil),  // 101: varve.v1.BeginTransactionRequest
+	(*CommitTransactionRequest)(nil), // 102: varve.v1.CommitTransactionRequest
+	(*TransactionRequest)(nil),       // 103: varve.v1.TransactionRequest
+	(*AbortTransactionResponse)(nil), // 104: varve.v1.AbortTransactionResponse
+	(*ListTransactionsRequest)(nil),  // 105: varve.v1.ListTransactionsRequest
+	(*ListTransactionsResponse)(nil), // 106: varve.v1.ListTransactionsResponse
+	(*Transaction)(nil),              // 107: varve.v1.Transaction
+	(*AuditRequest)(nil),             // 108: varve.v1.AuditRequest
+	(*AuditResponse)(nil),            // 109: varve.v1.AuditResponse
+	(*FeedRequest)(nil),              // 110: varve.v1.FeedRequest
+	(*FeedResponse)(nil),             // 111: varve.v1.FeedResponse
+	(*FeedKeysRequest)(nil),          // 112: varve.v1.FeedKeysRequest
+	(*UsedKeys)(nil),                 // 113: varve.v1.UsedKeys
+	(*UsedKey)(nil),                  // 114: varve.v1.UsedKey
+	(*KeysPlace)(nil),                // 115: varve.v1.KeysPlace
+	(*EndedBranches)(nil),            // 116: varve.v1.EndedBranches
+	(*EndedBranch)(nil),              // 117: varve.v1.EndedBranch
+	(*Deletions)(nil),                // 118: varve.v1.Deletions
+	(*Deletion)(nil),                 // 119: varve.v1.Deletion
+	(*FeedVersion)(nil),              // 120: varve.v1.FeedVersion
+	(*FeedChange)(nil),               // 121: varve.v1.FeedChange
+	(*MergeRules)(nil),               // 122: varve.v1.MergeRules
+	(*Mirror)(nil),                   // 123: varve.v1.Mirror
+	(*StagedVersion)(nil),            // 124: varve.v1.StagedVersion
+	(*ImportRequest)(nil),            // 125: varve.v1.ImportRequest
+	(*ImportVersions)(nil),           // 126: varve.v1.ImportVersions
+	(*ImportBegin)(nil),              // 127: varve.v1.ImportBegin
+	(*ImportPart)(nil),               // 128: varve.v1.ImportPart
+	(*ImportLost)(nil),               // 129: varve.v1.ImportLost
+	(*ImportSnapshots)(nil),          // 130: varve.v1.ImportSnapshots
+	(*ImportKept)(nil),               // 131: varve.v1.ImportKept
+	(*ImportFinish)(nil),             // 132: varve.v1.ImportFinish
+	(*GetUpgradeRequest)(nil),        // 133: varve.v1.GetUpgradeRequest
+	(*FinishUpgradeRequest)(nil),     // 134: varve.v1.FinishUpgradeRequest
+	(*Upgrade)(nil),                  // 135: varve.v1.Upgrade
+	(*LeftBehind)(nil),               // 136: varve.v1.LeftBehind
+	(*NodeBuild)(nil),                // 137: varve.v1.NodeBuild
+	nil,                              // 138: varve.v1.StatusResponse.BuildsEntry
+	nil,                              // 139: varve.v1.StatusResponse.RefusalsPerSecondEntry
+	nil,                              // 140: varve.v1.Put.MetadataEntry
+	nil,                              // 141: varve.v1.Put.S3HeadersEntry
+	nil,                              // 142: varve.v1.File.MetadataEntry
+	nil,                              // 143: varve.v1.File.S3HeadersEntry
 }
 var file_varvepb_varve_proto_depIdxs = []int32{
 	4,   // 0: varve.v1.Failure.error:type_name -> varve.v1.Error
 	5,   // 1: varve.v1.Error.paths:type_name -> varve.v1.PathVersion
 	12,  // 2: varve.v1.ListLostResponse.files:type_name -> varve.v1.LostFile
-	74,  // 3: varve.v1.LostFile.blocks:type_name -> varve.v1.Block
+	76,  // 3: varve.v1.LostFile.blocks:type_name -> varve.v1.Block
 	0,   // 4: varve.v1.Grant.right:type_name -> varve.v1.Right
 	13,  // 5: varve.v1.Key.grants:type_name -> varve.v1.Grant
 	13,  // 6: varve.v1.CreateKeyRequest.grants:type_name -> varve.v1.Grant
 	13,  // 7: varve.v1.UpdateKeyRequest.grants:type_name -> varve.v1.Grant
 	14,  // 8: varve.v1.ListKeysResponse.keys:type_name -> varve.v1.Key
-	32,  // 9: varve.v1.StatusResponse.problems:type_name -> varve.v1.Problem
-	33,  // 10: varve.v1.StatusResponse.nodes:type_name -> varve.v1.Node
-	31,  // 11: varve.v1.StatusResponse.homes:type_name -> varve.v1.Home
+	34,  // 9: varve.v1.StatusResponse.problems:type_name -> varve.v1.Problem
+	35,  // 10: varve.v1.StatusResponse.nodes:type_name -> varve.v1.Node
+	33,  // 11: varve.v1.StatusResponse.homes:type_name -> varve.v1.Home
 	25,  // 12: varve.v1.StatusResponse.zones:type_name -> varve.v1.Zone
-	132, // 13: varve.v1.StatusResponse.builds:type_name -> varve.v1.StatusResponse.BuildsEntry
+	138, // 13: varve.v1.StatusResponse.builds:type_name -> varve.v1.StatusResponse.BuildsEntry
 	26,  // 14: varve.v1.StatusResponse.weakest_pack:type_name -> varve.v1.Margin
 	26,  // 15: varve.v1.StatusResponse.weakest_group:type_name -> varve.v1.Margin
 	27,  // 16: varve.v1.StatusResponse.repair:type_name -> varve.v1.RepairProgress
 	28,  // 17: varve.v1.StatusResponse.backlog:type_name -> varve.v1.Backlog
 	29,  // 18: varve.v1.StatusResponse.hot:type_name -> varve.v1.HotNamespace
-	133, // 19: varve.v1.StatusResponse.refusals_per_second:type_name -> varve.v1.StatusResponse.RefusalsPerSecondEntry
+	139, // 19: varve.v1.StatusResponse.refusals_per_second:type_name -> varve.v1.StatusResponse.RefusalsPerSecondEntry
 	30,  // 20: varve.v1.StatusResponse.open_transactions:type_name -> varve.v1.OpenTransactions
 	24,  // 21: varve.v1.StatusResponse.balance:type_name -> varve.v1.Balance
-	33,  // 22: varve.v1.ListNodesResponse.nodes:type_name -> varve.v1.Node
-	40,  // 23: varve.v1.RemoveNodeRequest.nodes:type_name -> varve.v1.NodeToRemove
-	42,  // 24: varve.v1.RecoverNamespaceResponse.recovery:type_name -> varve.v1.Recovery
-	51,  // 25: varve.v1.Settings.copies:type_name -> varve.v1.Scheme
-	51,  // 26: varve.v1.Settings.stripe:type_name -> varve.v1.Scheme
-	52,  // 27: varve.v1.Namespace.settings:type_name -> varve.v1.Settings
-	42,  // 28: varve.v1.Namespace.recoveries:type_name -> varve.v1.Recovery
-	117, // 29: varve.v1.Namespace.mirror:type_name -> varve.v1.Mirror
-	52,  // 30: varve.v1.CreateNamespaceRequest.settings:type_name -> varve.v1.Settings
-	53,  // 31: varve.v1.ListNamespacesResponse.namespaces:type_name -> varve.v1.Namespace
-	52,  // 32: varve.v1.UpdateNamespaceRequest.settings:type_name -> varve.v1.Settings
-	6,   // 33: varve.v1.UpdateNamespaceRequest.request_id:type_name -> varve.v1.RequestId
-	52,  // 34: varve.v1.UpdateNamespaceRequest.if_retention:type_name -> varve.v1.Settings
-	63,  // 35: varve.v1.Change.put:type_name -> varve.v1.Put
-	64,  // 36: varve.v1.Change.delete:type_name -> varve.v1.Delete
-	65,  // 37: varve.v1.Change.copy:type_name -> varve.v1.Copy
-	66,  // 38: varve.v1.Change.restore:type_name -> varve.v1.Restore
-	62,  // 39: varve.v1.Change.if_seen:type_name -> varve.v1.Seen
-	134, // 40: varve.v1.Put.metadata:type_name -> varve.v1.Put.MetadataEntry
-	135, // 41: varve.v1.Put.s3_headers:type_name -> varve.v1.Put.S3HeadersEntry
-	6,   // 42: varve.v1.CommitOptions.request_id:type_name -> varve.v1.RequestId
-	61,  // 43: varve.v1.CommitRequest.changes:type_name -> varve.v1.Change
-	67,  // 44: varve.v1.CommitRequest.options:type_name -> varve.v1.CommitOptions
-	61,  // 45: varve.v1.PublishPart.change:type_name -> varve.v1.Change
-	67,  // 46: varve.v1.PublishPart.commit:type_name -> varve.v1.CommitOptions
-	74,  // 47: varve.v1.PublishPart.known:type_name -> varve.v1.Block
-	6,   // 48: varve.v1.SettleRequest.request_id:type_name -> varve.v1.RequestId
-	73,  // 49: varve.v1.StatResponse.file:type_name -> varve.v1.File
-	74,  // 50: varve.v1.StatResponse.blocks:type_name -> varve.v1.Block
-	136, // 51: varve.v1.File.metadata:type_name -> varve.v1.File.MetadataEntry
-	74,  // 52: varve.v1.File.blocks:type_name -> varve.v1.Block
-	137, // 53: varve.v1.File.s3_headers:type_name -> varve.v1.File.S3HeadersEntry
-	73,  // 54: varve.v1.ListResponse.files:type_name -> varve.v1.File
-	79,  // 55: varve.v1.ReadFilesResponse.contents:type_name -> varve.v1.Content
-	73,  // 56: varve.v1.Content.file:type_name -> varve.v1.File
-	4,   // 57: varve.v1.Content.error:type_name -> varve.v1.Error
-	6,   // 58: varve.v1.CreateSnapshotRequest.request_id:type_name -> varve.v1.RequestId
-	6,   // 59: varve.v1.DeleteSnapshotRequest.request_id:type_name -> varve.v1.RequestId
-	84,  // 60: varve.v1.ListSnapshotsResponse.snapshots:type_name -> varve.v1.Snapshot
-	87,  // 61: varve.v1.LogResponse.entries:type_name -> varve.v1.LogEntry
-	88,  // 62: varve.v1.LogEntry.kept:type_name -> varve.v1.Kept
-	92,  // 63: varve.v1.DiffResponse.differences:type_name -> varve.v1.Difference
-	91,  // 64: varve.v1.DiffResponse.contested:type_name -> varve.v1.Contested
-	74,  // 65: varve.v1.FindBlocksRequest.blocks:type_name -> varve.v1.Block
-	6,   // 66: varve.v1.BeginTransactionRequest.request_id:type_name -> varve.v1.RequestId
-	67,  // 67: varve.v1.CommitTransactionRequest.options:type_name -> varve.v1.CommitOptions
-	6,   // 68: varve.v1.TransactionRequest.request_id:type_name -> varve.v1.RequestId
-	101, // 69: varve.v1.ListTransactionsResponse.transactions:type_name -> varve.v1.Transaction
-	110, // 70: varve.v1.ListTransactionsResponse.ended:type_name -> varve.v1.EndedBranches
-	114, // 71: varve.v1.FeedResponse.versions:type_name -> varve.v1.FeedVersion
-	112, // 72: varve.v1.FeedResponse.deletions:type_name -> varve.v1.Deletions
-	109, // 73: varve.v1.FeedKeysRequest.from:type_name -> varve.v1.KeysPlace
-	108, // 74: varve.v1.UsedKeys.listed:type_name -> varve.v1.UsedKey
-	109, // 75: varve.v1.UsedKeys.next:type_name -> varve.v1.KeysPlace
-	111, // 76: varve.v1.EndedBranches.listed:type_name -> varve.v1.EndedBranch
-	1,   // 77: varve.v1.EndedBranch.role:type_name -> varve.v1.EndedBranch.Role
-	113, // 78: varve.v1.Deletions.listed:type_name -> varve.v1.Deletion
-	2,   // 79: varve.v1.Deletion.scope:type_name -> varve.v1.Deletion.Scope
-	87,  // 80: varve.v1.FeedVersion.entry:type_name -> varve.v1.LogEntry
-	115, // 81: varve.v1.FeedVersion.changes:type_name -> varve.v1.FeedChange
-	42,  // 82: varve.v1.FeedVersion.gaps:type_name -> varve.v1.Recovery
-	73,  // 83: varve.v1.FeedChange.file:type_name -> varve.v1.File
-	116, // 84: varve.v1.FeedChange.merge:type_name -> varve.v1.MergeRules
-	118, // 85: varve.v1.Mirror.staged:type_name -> varve.v1.StagedVersion
-	87,  // 86: varve.v1.StagedVersion.entry:type_name -> varve.v1.LogEntry
-	42,  // 87: varve.v1.StagedVersion.gaps:type_name -> varve.v1.Recovery
-	6,   // 88: varve.v1.ImportRequest.request_id:type_name -> varve.v1.RequestId
-	120, // 89: varve.v1.ImportRequest.versions:type_name -> varve.v1.ImportVersions
-	121, // 90: varve.v1.ImportRequest.begin:type_name -> varve.v1.ImportBegin
-	122, // 91: varve.v1.ImportRequest.part:type_name -> varve.v1.ImportPart
-	124, // 92: varve.v1.ImportRequest.snapshots:type_name -> varve.v1.ImportSnapshots
-	126, // 93: varve.v1.ImportRequest.finish:type_name -> varve.v1.ImportFinish
-	112, // 94: varve.v1.ImportRequest.deletions:type_name -> varve.v1.Deletions
-	123, // 95: varve.v1.ImportRequest.lost:type_name -> varve.v1.ImportLost
-	110, // 96: varve.v1.ImportRequest.ended_branches:type_name -> varve.v1.EndedBranches
-	107, // 97: varve.v1.ImportRequest.used_keys:type_name -> varve.v1.UsedKeys
-	125, // 98: varve.v1.ImportRequest.kept:type_name -> varve.v1.ImportKept
-	114, // 99: varve.v1.ImportVersions.versions:type_name -> varve.v1.FeedVersion
-	101, // 100: varve.v1.ImportBegin.branch:type_name -> varve.v1.Transaction
-	114, // 101: varve.v1.ImportPart.part:type_name -> varve.v1.FeedVersion
-	74,  // 102: varve.v1.ImportLost.blocks:type_name -> varve.v1.Block
-	84,  // 103: varve.v1.ImportSnapshots.snapshots:type_name -> varve.v1.Snapshot
-	88,  // 104: varve.v1.ImportKept.listed:type_name -> varve.v1.Kept
-	52,  // 105: varve.v1.ImportFinish.settings:type_name -> varve.v1.Settings
-	131, // 106: varve.v1.Upgrade.nodes:type_name -> varve.v1.NodeBuild
-	130, // 107: varve.v1.Upgrade.left:type_name -> varve.v1.LeftBehind
-	8,   // 108: varve.v1.Varve.Init:input_type -> varve.v1.InitRequest
-	22,  // 109: varve.v1.Varve.Status:input_type -> varve.v1.StatusRequest
-	34,  // 110: varve.v1.Varve.ListNodes:input_type -> varve.v1.ListNodesRequest
-	36,  // 111: varve.v1.Varve.DrainNode:input_type -> varve.v1.DrainNodeRequest
-	37,  // 112: varve.v1.Varve.GetDrain:input_type -> varve.v1.GetDrainRequest
-	39,  // 113: varve.v1.Varve.RemoveNode:input_type -> varve.v1.RemoveNodeRequest
-	47,  // 114: varve.v1.Varve.OkToStop:input_type -> varve.v1.OkToStopRequest
-	127, // 115: varve.v1.Varve.GetUpgrade:input_type -> varve.v1.GetUpgradeRequest
-	128, // 116: varve.v1.Varve.FinishUpgrade:input_type -> varve.v1.FinishUpgradeRequest
-	43,  // 117: varve.v1.Varve.RecoverNamespace:input_type -> varve.v1.RecoverNamespaceRequest
-	45,  // 118: varve.v1.Varve.RecoverRoot:input_type -> varve.v1.RecoverRootRequest
-	15,  // 119: varve.v1.Varve.CreateKey:input_type -> varve.v1.CreateKeyRequest
-	16,  // 120: varve.v1.Varve.UpdateKey:input_type -> varve.v1.UpdateKeyRequest
-	17,  // 121: varve.v1.Varve.RevokeKey:input_type -> varve.v1.RevokeKeyRequest
-	18,  // 122: varve.v1.Varve.ListKeys:input_type -> varve.v1.ListKeysRequest
-	20,  // 123: varve.v1.Varve.SetPublic:input_type -> varve.v1.SetPublicRequest
-	54,  // 124: varve.v1.Varve.CreateNamespace:input_type -> varve.v1.CreateNamespaceRequest
-	55,  // 125: varve.v1.Varve.GetNamespace:input_type -> varve.v1.GetNamespaceRequest
-	56,  // 126: varve.v1.Varve.ListNamespaces:input_type -> varve.v1.ListNamespacesRequest
-	58,  // 127: varve.v1.Varve.UpdateNamespace:input_type -> varve.v1.UpdateNamespaceRequest
-	59,  // 128: varve.v1.Varve.DeleteNamespace:input_type -> varve.v1.DeleteNamespaceRequest
-	68,  // 129: varve.v1.Varve.Commit:input_type -> varve.v1.CommitRequest
-	70,  // 130: varve.v1.Varve.Settle:input_type -> varve.v1.SettleRequest
-	71,  // 131: varve.v1.Varve.Stat:input_type -> varve.v1.StatRequest
-	75,  // 132: varve.v1.Varve.List:input_type -> varve.v1.ListRequest
-	77,  // 133: varve.v1.Varve.ReadFiles:input_type -> varve.v1.ReadFilesRequest
-	85,  // 134: varve.v1.Varve.Log:input_type -> varve.v1.LogRequest
-	89,  // 135: varve.v1.Varve.Diff:input_type -> varve.v1.DiffRequest
-	93,  // 136: varve.v1.Varve.FindBlocks:input_type -> varve.v1.FindBlocksRequest
-	102, // 137: varve.v1.Varve.Audit:input_type -> varve.v1.AuditRequest
-	10,  // 138: varve.v1.Varve.ListLost:input_type -> varve.v1.ListLostRequest
-	95,  // 139: varve.v1.Varve.BeginTransaction:input_type -> varve.v1.BeginTransactionRequest
-	96,  // 140: varve.v1.Varve.CommitTransaction:input_type -> varve.v1.CommitTransactionRequest
-	97,  // 141: varve.v1.Varve.AbortTransaction:input_type -> varve.v1.TransactionRequest
-	97,  // 142: varve.v1.Varve.RenewTransaction:input_type -> varve.v1.TransactionRequest
-	99,  // 143: varve.v1.Varve.ListTransactions:input_type -> varve.v1.ListTransactionsRequest
-	80,  // 144: varve.v1.Varve.CreateSnapshot:input_type -> varve.v1.CreateSnapshotRequest
-	81,  // 145: varve.v1.Varve.DeleteSnapshot:input_type -> varve.v1.DeleteSnapshotRequest
-	82,  // 146: varve.v1.Varve.ListSnapshots:input_type -> varve.v1.ListSnapshotsRequest
-	104, // 147: varve.v1.Varve.Feed:input_type -> varve.v1.FeedRequest
-	106, // 148: varve.v1.Varve.FeedKeys:input_type -> varve.v1.FeedKeysRequest
-	119, // 149: varve.v1.Varve.Import:input_type -> varve.v1.ImportRequest
-	9,   // 150: varve.v1.Varve.Init:output_type -> varve.v1.InitResponse
-	23,  // 151: varve.v1.Varve.Status:output_type -> varve.v1.StatusResponse
-	35,  // 152: varve.v1.Varve.ListNodes:output_type -> varve.v1.ListNodesResponse
-	33,  // 153: varve.v1.Varve.DrainNode:output_type -> varve.v1.Node
-	38,  // 154: varve.v1.Varve.GetDrain:output_type -> varve.v1.Drain
-	41,  // 155: varve.v1.Varve.RemoveNode:output_type -> varve.v1.RemoveNodeResponse
-	48,  // 156: varve.v1.Varve.OkToStop:output_type -> varve.v1.OkToStopResponse
-	129, // 157: varve.v1.Varve.GetUpgrade:output_type -> varve.v1.Upgrade
-	129, // 158: varve.v1.Varve.FinishUpgrade:output_type -> varve.v1.Upgrade
-	44,  // 159: varve.v1.Varve.RecoverNamespace:output_type -> varve.v1.RecoverNamespaceResponse
-	46,  // 160: varve.v1.Varve.RecoverRoot:output_type -> varve.v1.RecoverRootResponse
-	14,  // 161: varve.v1.Varve.CreateKey:output_type -> varve.v1.Key
-	14,  // 162: varve.v1.Varve.UpdateKey:output_type -> varve.v1.Key
-	14,  // 163: varve.v1.Varve.RevokeKey:output_type -> varve.v1.Key
-	19,  // 164: varve.v1.Varve.ListKeys:output_type -> varve.v1.ListKeysResponse
-	21,  // 165: varve.v1.Varve.SetPublic:output_type -> varve.v1.SetPublicResponse
-	53,  // 166: varve.v1.Varve.CreateNamespace:output_type -> varve.v1.Namespace
-	53,  // 167: varve.v1.Varve.GetNamespace:output_type -> varve.v1.Namespace
-	57,  // 168: varve.v1.Varve.ListNamespaces:output_type -> varve.v1.ListNamespacesResponse
-	53,  // 169: varve.v1.Varve.UpdateNamespace:output_type -> varve.v1.Namespace
-	60,  // 170: varve.v1.Varve.DeleteNamespace:output_type -> varve.v1.DeleteNamespaceResponse
-	7,   // 171: varve.v1.Varve.Commit:output_type -> varve.v1.Outcome
-	7,   // 172: varve.v1.Varve.Settle:output_type -> varve.v1.Outcome
-	72,  // 173: varve.v1.Varve.Stat:output_type -> varve.v1.StatResponse
-	76,  // 174: varve.v1.Varve.List:output_type -> varve.v1.ListResponse
-	78,  // 175: varve.v1.Varve.ReadFiles:output_type -> varve.v1.ReadFilesResponse
-	86,  // 176: varve.v1.Varve.Log:output_type -> varve.v1.LogResponse
-	90,  // 177: varve.v1.Varve.Diff:output_type -> varve.v1.DiffResponse
-	94,  // 178: varve.v1.Varve.FindBlocks:output_type -> varve.v1.FindBlocksResponse
-	103, // 179: varve.v1.Varve.Audit:output_type -> varve.v1.AuditResponse
-	11,  // 180: varve.v1.Varve.ListLost:output_type -> varve.v1.ListLostResponse
-	7,   // 181: varve.v1.Varve.BeginTransaction:output_type -> varve.v1.Outcome
-	7,   // 182: varve.v1.Varve.CommitTransaction:output_type -> varve.v1.Outcome
-	98,  // 183: varve.v1.Varve.AbortTransaction:output_type -> varve.v1.AbortTransactionResponse
-	101, // 184: varve.v1.Varve.RenewTransaction:output_type -> varve.v1.Transaction
-	100, // 185: varve.v1.Varve.ListTransactions:output_type -> varve.v1.ListTransactionsResponse
-	7,   // 186: varve.v1.Varve.CreateSnapshot:output_type -> varve.v1.Outcome
-	7,   // 187: varve.v1.Varve.DeleteSnapshot:output_type -> varve.v1.Outcome
-	83,  // 188: varve.v1.Varve.ListSnapshots:output_type -> varve.v1.ListSnapshotsResponse
-	105, // 189: varve.v1.Varve.Feed:output_type -> varve.v1.FeedResponse
-	107, // 190: varve.v1.Varve.FeedKeys:output_type -> varve.v1.UsedKeys
-	7,   // 191: varve.v1.Varve.Import:output_type -> varve.v1.Outcome
-	150, // [150:192] is the sub-list for method output_type
-	108, // [108:150] is the sub-list for method input_type
-	108, // [108:108] is the sub-list for extension type_name
-	108, // [108:108] is the sub-list for extension extendee
-	0,   // [0:108] is the sub-list for field type_name
+	31,  // 22: varve.v1.StatusResponse.meta_forecast:type_name -> varve.v1.Forecast
+	31,  // 23: varve.v1.StatusResponse.store_forecast:type_name -> varve.v1.Forecast
+	32,  // 24: varve.v1.StatusResponse.growing:type_name -> varve.v1.Growth
+	35,  // 25: varve.v1.ListNodesResponse.nodes:type_name -> varve.v1.Node
+	42,  // 26: varve.v1.RemoveNodeRequest.nodes:type_name -> varve.v1.NodeToRemove
+	44,  // 27: varve.v1.RecoverNamespaceResponse.recovery:type_name -> varve.v1.Recovery
+	53,  // 28: varve.v1.Settings.copies:type_name -> varve.v1.Scheme
+	53,  // 29: varve.v1.Settings.stripe:type_name -> varve.v1.Scheme
+	54,  // 30: varve.v1.Namespace.settings:type_name -> varve.v1.Settings
+	44,  // 31: varve.v1.Namespace.recoveries:type_name -> varve.v1.Recovery
+	123, // 32: varve.v1.Namespace.mirror:type_name -> varve.v1.Mirror
+	54,  // 33: varve.v1.CreateNamespaceRequest.settings:type_name -> varve.v1.Settings
+	55,  // 34: varve.v1.ListNamespacesResponse.namespaces:type_name -> varve.v1.Namespace
+	54,  // 35: varve.v1.UpdateNamespaceRequest.settings:type_name -> varve.v1.Settings
+	6,   // 36: varve.v1.UpdateNamespaceRequest.request_id:type_name -> varve.v1.RequestId
+	54,  // 37: varve.v1.UpdateNamespaceRequest.if_retention:type_name -> varve.v1.Settings
+	65,  // 38: varve.v1.Change.put:type_name -> varve.v1.Put
+	66,  // 39: varve.v1.Change.delete:type_name -> varve.v1.Delete
+	67,  // 40: varve.v1.Change.copy:type_name -> varve.v1.Copy
+	68,  // 41: varve.v1.Change.restore:type_name -> varve.v1.Restore
+	64,  // 42: varve.v1.Change.if_seen:type_name -> varve.v1.Seen
+	140, // 43: varve.v1.Put.metadata:type_name -> varve.v1.Put.MetadataEntry
+	141, // 44: varve.v1.Put.s3_headers:type_name -> varve.v1.Put.S3HeadersEntry
+	6,   // 45: varve.v1.CommitOptions.request_id:type_name -> varve.v1.RequestId
+	63,  // 46: varve.v1.CommitRequest.changes:type_name -> varve.v1.Change
+	69,  // 47: varve.v1.CommitRequest.options:type_name -> varve.v1.CommitOptions
+	63,  // 48: varve.v1.PublishPart.change:type_name -> varve.v1.Change
+	69,  // 49: varve.v1.PublishPart.commit:type_name -> varve.v1.CommitOptions
+	76,  // 50: varve.v1.PublishPart.known:type_name -> varve.v1.Block
+	6,   // 51: varve.v1.SettleRequest.request_id:type_name -> varve.v1.RequestId
+	75,  // 52: varve.v1.StatResponse.file:type_name -> varve.v1.File
+	76,  // 53: varve.v1.StatResponse.blocks:type_name -> varve.v1.Block
+	142, // 54: varve.v1.File.metadata:type_name -> varve.v1.File.MetadataEntry
+	76,  // 55: varve.v1.File.blocks:type_name -> varve.v1.Block
+	143, // 56: varve.v1.File.s3_headers:type_name -> varve.v1.File.S3HeadersEntry
+	75,  // 57: varve.v1.ListResponse.files:type_name -> varve.v1.File
+	81,  // 58: varve.v1.ReadFilesResponse.contents:type_name -> varve.v1.Content
+	75,  // 59: varve.v1.Content.file:type_name -> varve.v1.File
+	4,   // 60: varve.v1.Content.error:type_name -> varve.v1.Error
+	6,   // 61: varve.v1.CreateSnapshotRequest.request_id:type_name -> varve.v1.RequestId
+	6,   // 62: varve.v1.DeleteSnapshotRequest.request_id:type_name -> varve.v1.RequestId
+	86,  // 63: varve.v1.ListSnapshotsResponse.snapshots:type_name -> varve.v1.Snapshot
+	89,  // 64: varve.v1.LogResponse.entries:type_name -> varve.v1.LogEntry
+	90,  // 65: varve.v1.LogEntry.kept:type_name -> varve.v1.Kept
+	93,  // 66: varve.v1.MeasureHistoryResponse.folders:type_name -> varve.v1.FolderHistory
+	94,  // 67: varve.v1.MeasureHistoryResponse.snapshots:type_name -> varve.v1.SnapshotHistory
+	98,  // 68: varve.v1.DiffResponse.differences:type_name -> varve.v1.Difference
+	97,  // 69: varve.v1.DiffResponse.contested:type_name -> varve.v1.Contested
+	76,  // 70: varve.v1.FindBlocksRequest.blocks:type_name -> varve.v1.Block
+	6,   // 71: varve.v1.BeginTransactionRequest.request_id:type_name -> varve.v1.RequestId
+	69,  // 72: varve.v1.CommitTransactionRequest.options:type_name -> varve.v1.CommitOptions
+	6,   // 73: varve.v1.TransactionRequest.request_id:type_name -> varve.v1.RequestId
+	107, // 74: varve.v1.ListTransactionsResponse.transactions:type_name -> varve.v1.Transaction
+	116, // 75: varve.v1.ListTransactionsResponse.ended:type_name -> varve.v1.EndedBranches
+	120, // 76: varve.v1.FeedResponse.versions:type_name -> varve.v1.FeedVersion
+	118, // 77: varve.v1.FeedResponse.deletions:type_name -> varve.v1.Deletions
+	115, // 78: varve.v1.FeedKeysRequest.from:type_name -> varve.v1.KeysPlace
+	114, // 79: varve.v1.UsedKeys.listed:type_name -> varve.v1.UsedKey
+	115, // 80: varve.v1.UsedKeys.next:type_name -> varve.v1.KeysPlace
+	117, // 81: varve.v1.EndedBranches.listed:type_name -> varve.v1.EndedBranch
+	1,   // 82: varve.v1.EndedBranch.role:type_name -> varve.v1.EndedBranch.Role
+	119, // 83: varve.v1.Deletions.listed:type_name -> varve.v1.Deletion
+	2,   // 84: varve.v1.Deletion.scope:type_name -> varve.v1.Deletion.Scope
+	89,  // 85: varve.v1.FeedVersion.entry:type_name -> varve.v1.LogEntry
+	121, // 86: varve.v1.FeedVersion.changes:type_name -> varve.v1.FeedChange
+	44,  // 87: varve.v1.FeedVersion.gaps:type_name -> varve.v1.Recovery
+	75,  // 88: varve.v1.FeedChange.file:type_name -> varve.v1.File
+	122, // 89: varve.v1.FeedChange.merge:type_name -> varve.v1.MergeRules
+	124, // 90: varve.v1.Mirror.staged:type_name -> varve.v1.StagedVersion
+	89,  // 91: varve.v1.StagedVersion.entry:type_name -> varve.v1.LogEntry
+	44,  // 92: varve.v1.StagedVersion.gaps:type_name -> varve.v1.Recovery
+	6,   // 93: varve.v1.ImportRequest.request_id:type_name -> varve.v1.RequestId
+	126, // 94: varve.v1.ImportRequest.versions:type_name -> varve.v1.ImportVersions
+	127, // 95: varve.v1.ImportRequest.begin:type_name -> varve.v1.ImportBegin
+	128, // 96: varve.v1.ImportRequest.part:type_name -> varve.v1.ImportPart
+	130, // 97: varve.v1.ImportRequest.snapshots:type_name -> varve.v1.ImportSnapshots
+	132, // 98: varve.v1.ImportRequest.finish:type_name -> varve.v1.ImportFinish
+	118, // 99: varve.v1.ImportRequest.deletions:type_name -> varve.v1.Deletions
+	129, // 100: varve.v1.ImportRequest.lost:type_name -> varve.v1.ImportLost
+	116, // 101: varve.v1.ImportRequest.ended_branches:type_name -> varve.v1.EndedBranches
+	113, // 102: varve.v1.ImportRequest.used_keys:type_name -> varve.v1.UsedKeys
+	131, // 103: varve.v1.ImportRequest.kept:type_name -> varve.v1.ImportKept
+	120, // 104: varve.v1.ImportVersions.versions:type_name -> varve.v1.FeedVersion
+	107, // 105: varve.v1.ImportBegin.branch:type_name -> varve.v1.Transaction
+	120, // 106: varve.v1.ImportPart.part:type_name -> varve.v1.FeedVersion
+	76,  // 107: varve.v1.ImportLost.blocks:type_name -> varve.v1.Block
+	86,  // 108: varve.v1.ImportSnapshots.snapshots:type_name -> varve.v1.Snapshot
+	90,  // 109: varve.v1.ImportKept.listed:type_name -> varve.v1.Kept
+	54,  // 110: varve.v1.ImportFinish.settings:type_name -> varve.v1.Settings
+	137, // 111: varve.v1.Upgrade.nodes:type_name -> varve.v1.NodeBuild
+	136, // 112: varve.v1.Upgrade.left:type_name -> varve.v1.LeftBehind
+	8,   // 113: varve.v1.Varve.Init:input_type -> varve.v1.InitRequest
+	22,  // 114: varve.v1.Varve.Status:input_type -> varve.v1.StatusRequest
+	36,  // 115: varve.v1.Varve.ListNodes:input_type -> varve.v1.ListNodesRequest
+	38,  // 116: varve.v1.Varve.DrainNode:input_type -> varve.v1.DrainNodeRequest
+	39,  // 117: varve.v1.Varve.GetDrain:input_type -> varve.v1.GetDrainRequest
+	41,  // 118: varve.v1.Varve.RemoveNode:input_type -> varve.v1.RemoveNodeRequest
+	49,  // 119: varve.v1.Varve.OkToStop:input_type -> varve.v1.OkToStopRequest
+	133, // 120: varve.v1.Varve.GetUpgrade:input_type -> varve.v1.GetUpgradeRequest
+	134, // 121: varve.v1.Varve.FinishUpgrade:input_type -> varve.v1.FinishUpgradeRequest
+	45,  // 122: varve.v1.Varve.RecoverNamespace:input_type -> varve.v1.RecoverNamespaceRequest
+	47,  // 123: varve.v1.Varve.RecoverRoot:input_type -> varve.v1.RecoverRootRequest
+	15,  // 124: varve.v1.Varve.CreateKey:input_type -> varve.v1.CreateKeyRequest
+	16,  // 125: varve.v1.Varve.UpdateKey:input_type -> varve.v1.UpdateKeyRequest
+	17,  // 126: varve.v1.Varve.RevokeKey:input_type -> varve.v1.RevokeKeyRequest
+	18,  // 127: varve.v1.Varve.ListKeys:input_type -> varve.v1.ListKeysRequest
+	20,  // 128: varve.v1.Varve.SetPublic:input_type -> varve.v1.SetPublicRequest
+	56,  // 129: varve.v1.Varve.CreateNamespace:input_type -> varve.v1.CreateNamespaceRequest
+	57,  // 130: varve.v1.Varve.GetNamespace:input_type -> varve.v1.GetNamespaceRequest
+	58,  // 131: varve.v1.Varve.ListNamespaces:input_type -> varve.v1.ListNamespacesRequest
+	60,  // 132: varve.v1.Varve.UpdateNamespace:input_type -> varve.v1.UpdateNamespaceRequest
+	61,  // 133: varve.v1.Varve.DeleteNamespace:input_type -> varve.v1.DeleteNamespaceRequest
+	70,  // 134: varve.v1.Varve.Commit:input_type -> varve.v1.CommitRequest
+	72,  // 135: varve.v1.Varve.Settle:input_type -> varve.v1.SettleRequest
+	73,  // 136: varve.v1.Varve.Stat:input_type -> varve.v1.StatRequest
+	77,  // 137: varve.v1.Varve.List:input_type -> varve.v1.ListRequest
+	79,  // 138: varve.v1.Varve.ReadFiles:input_type -> varve.v1.ReadFilesRequest
+	87,  // 139: varve.v1.Varve.Log:input_type -> varve.v1.LogRequest
+	95,  // 140: varve.v1.Varve.Diff:input_type -> varve.v1.DiffRequest
+	91,  // 141: varve.v1.Varve.MeasureHistory:input_type -> varve.v1.MeasureHistoryRequest
+	99,  // 142: varve.v1.Varve.FindBlocks:input_type -> varve.v1.FindBlocksRequest
+	108, // 143: varve.v1.Varve.Audit:input_type -> varve.v1.AuditRequest
+	10,  // 144: varve.v1.Varve.ListLost:input_type -> varve.v1.ListLostRequest
+	101, // 145: varve.v1.Varve.BeginTransaction:input_type -> varve.v1.BeginTransactionRequest
+	102, // 146: varve.v1.Varve.CommitTransaction:input_type -> varve.v1.CommitTransactionRequest
+	103, // 147: varve.v1.Varve.AbortTransaction:input_type -> varve.v1.TransactionRequest
+	103, // 148: varve.v1.Varve.RenewTransaction:input_type -> varve.v1.TransactionRequest
+	105, // 149: varve.v1.Varve.ListTransactions:input_type -> varve.v1.ListTransactionsRequest
+	82,  // 150: varve.v1.Varve.CreateSnapshot:input_type -> varve.v1.CreateSnapshotRequest
+	83,  // 151: varve.v1.Varve.DeleteSnapshot:input_type -> varve.v1.DeleteSnapshotRequest
+	84,  // 152: varve.v1.Varve.ListSnapshots:input_type -> varve.v1.ListSnapshotsRequest
+	110, // 153: varve.v1.Varve.Feed:input_type -> varve.v1.FeedRequest
+	112, // 154: varve.v1.Varve.FeedKeys:input_type -> varve.v1.FeedKeysRequest
+	125, // 155: varve.v1.Varve.Import:input_type -> varve.v1.ImportRequest
+	9,   // 156: varve.v1.Varve.Init:output_type -> varve.v1.InitResponse
+	23,  // 157: varve.v1.Varve.Status:output_type -> varve.v1.StatusResponse
+	37,  // 158: varve.v1.Varve.ListNodes:output_type -> varve.v1.ListNodesResponse
+	35,  // 159: varve.v1.Varve.DrainNode:output_type -> varve.v1.Node
+	40,  // 160: varve.v1.Varve.GetDrain:output_type -> varve.v1.Drain
+	43,  // 161: varve.v1.Varve.RemoveNode:output_type -> varve.v1.RemoveNodeResponse
+	50,  // 162: varve.v1.Varve.OkToStop:output_type -> varve.v1.OkToStopResponse
+	135, // 163: varve.v1.Varve.GetUpgrade:output_type -> varve.v1.Upgrade
+	135, // 164: varve.v1.Varve.FinishUpgrade:output_type -> varve.v1.Upgrade
+	46,  // 165: varve.v1.Varve.RecoverNamespace:output_type -> varve.v1.RecoverNamespaceResponse
+	48,  // 166: varve.v1.Varve.RecoverRoot:output_type -> varve.v1.RecoverRootResponse
+	14,  // 167: varve.v1.Varve.CreateKey:output_type -> varve.v1.Key
+	14,  // 168: varve.v1.Varve.UpdateKey:output_type -> varve.v1.Key
+	14,  // 169: varve.v1.Varve.RevokeKey:output_type -> varve.v1.Key
+	19,  // 170: varve.v1.Varve.ListKeys:output_type -> varve.v1.ListKeysResponse
+	21,  // 171: varve.v1.Varve.SetPublic:output_type -> varve.v1.SetPublicResponse
+	55,  // 172: varve.v1.Varve.CreateNamespace:output_type -> varve.v1.Namespace
+	55,  // 173: varve.v1.Varve.GetNamespace:output_type -> varve.v1.Namespace
+	59,  // 174: varve.v1.Varve.ListNamespaces:output_type -> varve.v1.ListNamespacesResponse
+	55,  // 175: varve.v1.Varve.UpdateNamespace:output_type -> varve.v1.Namespace
+	62,  // 176: varve.v1.Varve.DeleteNamespace:output_type -> varve.v1.DeleteNamespaceResponse
+	7,   // 177: varve.v1.Varve.Commit:output_type -> varve.v1.Outcome
+	7,   // 178: varve.v1.Varve.Settle:output_type -> varve.v1.Outcome
+	74,  // 179: varve.v1.Varve.Stat:output_type -> varve.v1.StatResponse
+	78,  // 180: varve.v1.Varve.List:output_type -> varve.v1.ListResponse
+	80,  // 181: varve.v1.Varve.ReadFiles:output_type -> varve.v1.ReadFilesResponse
+	88,  // 182: varve.v1.Varve.Log:output_type -> varve.v1.LogResponse
+	96,  // 183: varve.v1.Varve.Diff:output_type -> varve.v1.DiffResponse
+	92,  // 184: varve.v1.Varve.MeasureHistory:output_type -> varve.v1.MeasureHistoryResponse
+	100, // 185: varve.v1.Varve.FindBlocks:output_type -> varve.v1.FindBlocksResponse
+	109, // 186: varve.v1.Varve.Audit:output_type -> varve.v1.AuditResponse
+	11,  // 187: varve.v1.Varve.ListLost:output_type -> varve.v1.ListLostResponse
+	7,   // 188: varve.v1.Varve.BeginTransaction:output_type -> varve.v1.Outcome
+	7,   // 189: varve.v1.Varve.CommitTransaction:output_type -> varve.v1.Outcome
+	104, // 190: varve.v1.Varve.AbortTransaction:output_type -> varve.v1.AbortTransactionResponse
+	107, // 191: varve.v1.Varve.RenewTransaction:output_type -> varve.v1.Transaction
+	106, // 192: varve.v1.Varve.ListTransactions:output_type -> varve.v1.ListTransactionsResponse
+	7,   // 193: varve.v1.Varve.CreateSnapshot:output_type -> varve.v1.Outcome
+	7,   // 194: varve.v1.Varve.DeleteSnapshot:output_type -> varve.v1.Outcome
+	85,  // 195: varve.v1.Varve.ListSnapshots:output_type -> varve.v1.ListSnapshotsResponse
+	111, // 196: varve.v1.Varve.Feed:output_type -> varve.v1.FeedResponse
+	113, // 197: varve.v1.Varve.FeedKeys:output_type -> varve.v1.UsedKeys
+	7,   // 198: varve.v1.Varve.Import:output_type -> varve.v1.Outcome
+	156, // [156:199] is the sub-list for method output_type
+	113, // [113:156] is the sub-list for method input_type
+	113, // [113:113] is the sub-list for extension type_name
+	113, // [113:113] is the sub-list for extension extendee
+	0,   // [0:113] is the sub-list for field type_name
 }
 
 func init() { file_varvepb_varve_proto_init() }
@@ -11169,30 +11684,30 @@ func file_varvepb_varve_proto_init() {
 	file_varvepb_varve_proto_msgTypes[4].OneofWrappers = []any{}
 	file_varvepb_varve_proto_msgTypes[13].OneofWrappers = []any{}
 	file_varvepb_varve_proto_msgTypes[17].OneofWrappers = []any{}
-	file_varvepb_varve_proto_msgTypes[33].OneofWrappers = []any{}
-	file_varvepb_varve_proto_msgTypes[46].OneofWrappers = []any{}
-	file_varvepb_varve_proto_msgTypes[49].OneofWrappers = []any{}
-	file_varvepb_varve_proto_msgTypes[50].OneofWrappers = []any{}
-	file_varvepb_varve_proto_msgTypes[58].OneofWrappers = []any{
+	file_varvepb_varve_proto_msgTypes[35].OneofWrappers = []any{}
+	file_varvepb_varve_proto_msgTypes[48].OneofWrappers = []any{}
+	file_varvepb_varve_proto_msgTypes[51].OneofWrappers = []any{}
+	file_varvepb_varve_proto_msgTypes[52].OneofWrappers = []any{}
+	file_varvepb_varve_proto_msgTypes[60].OneofWrappers = []any{
 		(*Change_Put)(nil),
 		(*Change_Delete)(nil),
 		(*Change_Copy)(nil),
 		(*Change_Restore)(nil),
 	}
-	file_varvepb_varve_proto_msgTypes[60].OneofWrappers = []any{}
-	file_varvepb_varve_proto_msgTypes[64].OneofWrappers = []any{}
-	file_varvepb_varve_proto_msgTypes[66].OneofWrappers = []any{
+	file_varvepb_varve_proto_msgTypes[62].OneofWrappers = []any{}
+	file_varvepb_varve_proto_msgTypes[66].OneofWrappers = []any{}
+	file_varvepb_varve_proto_msgTypes[68].OneofWrappers = []any{
 		(*PublishPart_Change)(nil),
 		(*PublishPart_DataBytes)(nil),
 		(*PublishPart_EndCrc32C)(nil),
 		(*PublishPart_Commit)(nil),
 		(*PublishPart_Known)(nil),
 	}
-	file_varvepb_varve_proto_msgTypes[92].OneofWrappers = []any{}
-	file_varvepb_varve_proto_msgTypes[96].OneofWrappers = []any{}
 	file_varvepb_varve_proto_msgTypes[98].OneofWrappers = []any{}
-	file_varvepb_varve_proto_msgTypes[101].OneofWrappers = []any{}
-	file_varvepb_varve_proto_msgTypes[116].OneofWrappers = []any{
+	file_varvepb_varve_proto_msgTypes[102].OneofWrappers = []any{}
+	file_varvepb_varve_proto_msgTypes[104].OneofWrappers = []any{}
+	file_varvepb_varve_proto_msgTypes[107].OneofWrappers = []any{}
+	file_varvepb_varve_proto_msgTypes[122].OneofWrappers = []any{
 		(*ImportRequest_Source)(nil),
 		(*ImportRequest_Versions)(nil),
 		(*ImportRequest_Begin)(nil),
@@ -11211,7 +11726,7 @@ func file_varvepb_varve_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_varvepb_varve_proto_rawDesc), len(file_varvepb_varve_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   135,
+			NumMessages:   141,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
