@@ -1,13 +1,17 @@
 /*
- * A fresh read need write nothing on its holders.
+ * A fresh read need write nothing on its holders, and may ask them while it asks the voters.
  *
  * A voter restarts on a disk that has forgotten its promises, and tells MEMBERS of the set of its new start. Each answers once it has synced that.
- * When all but SILENT have, another leader may commit. The old leader still has an echo of the former start, and its read looks at the members
- * one by one. It counts once SILENT + 3 know of no later start. Any member may lose power, and two may forget all.
+ * When all but SILENT have, another leader may commit. The process of the former start is only paused, and echoes the old leader's read at any time.
+ * The read looks at the members one by one, before that echo or after it, and names a start of the voter: the former, or the new one if the leader has
+ * heard of that. A member agrees if it knows of none later. The read counts once it has the echo, and SILENT + 3 have agreed to the start that gave it.
+ * Any member may lose power, and two may forget all.
  *
- * check: holds -DMEMBERS=6 -DSILENT=1
- * check: readIsFresh -DMEMBERS=6 -DSILENT=1 -DNO_SPARE
- * check: readIsFresh -DMEMBERS=6 -DSILENT=1 -DNO_SYNC
+ * check: holds -DMEMBERS=5 -DSILENT=1
+ * check: readIsFresh -DMEMBERS=4 -DSILENT=1 -DNO_SPARE
+ * check: readIsFresh -DMEMBERS=4 -DSILENT=1 -DNO_SYNC
+ * check: readIsFresh -DMEMBERS=4 -DSILENT=1 -DNO_ASKED_AFTER
+ * check: readIsFresh -DMEMBERS=4 -DSILENT=1 -DNO_NAMED_START
  */
 #include "promise.h"
 
@@ -21,9 +25,19 @@
 #else
 #define mayAnswer synced
 #endif
+#ifdef NO_ASKED_AFTER
+#define mayAsk true
+#else
+#define mayAsk reading
+#endif
+#ifdef NO_NAMED_START
+#define echoCounts echoed
+#else
+#define echoCounts (echoed && !namesNew)
+#endif
 
 byte answers, forgot, agreed;
-bool committed, reading, late;
+bool committed, reading, late, asking, namesNew, echoed;
 
 mtype = { readIsFresh }
 
@@ -35,7 +49,7 @@ active [MEMBERS] proctype member() {
 	:: d_step { mayAnswer && !answered -> answered = true; answers++ }
 	:: d_step { knows && !synced -> knows = false }
 	:: d_step { synced && forgot < 2 -> knows = false; synced = false; forgot++ }
-	:: d_step { reading && !seen && !knows -> seen = true; agreed++ }
+	:: d_step { asking && !seen && (!knows || namesNew) -> seen = true; agreed++ }
 	od
 }
 
@@ -43,6 +57,9 @@ active proctype leaders() {
 	do
 	:: d_step { answers >= MEMBERS - SILENT && !committed -> committed = true }
 	:: d_step { !reading -> reading = true; late = committed }
-	:: d_step { agreed >= HOLDERS -> promise(readIsFresh, !late) }
+	:: d_step { mayAsk && !asking -> asking = true }
+	:: d_step { mayAsk && !asking -> asking = true; namesNew = true }
+	:: d_step { reading -> echoed = true }
+	:: d_step { echoCounts && agreed >= HOLDERS -> promise(readIsFresh, !late) }
 	od
 }
