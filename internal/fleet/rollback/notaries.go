@@ -46,6 +46,7 @@ func (w *Witness) serveAsNotary(ctx context.Context) {
 		FS: w.Syncs, Dir: w.Dir, Net: w.Net, Log: w.Log,
 		MustExist: w.HasRun,
 		Deleted:   func(group uint64) bool { return w.Maps.Map().NamespaceByID(group).GetTombstone() != nil },
+		Level:     func() uint32 { return w.Maps.Map().ClusterLevel() },
 	})
 }
 

@@ -1,64 +1,152 @@
 package notary
 
 import (
-	"errors"
-	"io/fs"
+	"iter"
 	"maps"
-	"syscall"
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/proto/consensuspb"
 )
 
-// load takes in both files, since what they hold only ever rises. If neither has a record, and that is not since
+// load takes in all that reads of both files, since what they hold only ever rises. If something is in neither, and that is not since
 // none was made, it keeps a note of NoGroup from then on, which says that it has lost notes.
 func (n *Notary) load() {
-	harmed := n.config.MustExist
-	for _, path := range n.file.Paths() {
-		saved := &consensuspb.Notes{}
-		body, err := n.file.Read(path)
-		if err == nil {
-			err = saved.UnmarshalVT(body)
-		}
-		if errors.Is(err, syscall.EIO) {
-			_ = n.config.FS.Remove(path) // A bad sector could not be overwritten in part. If this fails, so may a save.
-		}
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			harmed = true
-			n.config.Log.Warn("a notary's record cannot be read", "path", path, "error", err)
-			continue
-		}
-		sets := map[uint64][]byte{}
-		for _, note := range saved.Notes {
-			sets[note.Group] = note.Sets
-			if note.SetsOf != 0 {
-				note.Sets = sets[note.SetsOf]
-			}
-			n.noted[note.Group] = n.noted[note.Group].With(note)
-		}
-		n.learn(saved.Starts)
+	contents := n.file.Load()
+	for path, err := range contents.Harm {
+		n.config.Log.Warn("a notary's record cannot be read", "path", path, "error", err)
 	}
-	if harmed && !n.file.HasRecord() {
+	lost := contents.Incomplete || contents.Blank && (n.config.MustExist || len(contents.Harm) > 0)
+	for _, body := range contents.Bodies {
+		if err := n.takeIn(body); err != nil {
+			lost = true
+			n.config.Log.Warn("a notary's record is not understood", "error", err)
+		}
+	}
+	if lost {
 		n.config.Log.Warn("a notary has lost its notes, and answers for no silent voter until the leaders have renewed them")
-		n.noted[NoGroup] = Noted{Term: 1}
+		n.giveUpNotes()
 	}
 	n.changes++
 	n.saveSoon()
 }
 
-// save writes all the notes at once, to one file. There are a few thousand.
+// giveUpNotes keeps only the terms. Any position may be behind what was confirmed, and would pass for one that has been renewed.
+func (n *Notary) giveUpNotes() {
+	for group, note := range n.noted {
+		n.noted[group] = Noted{Term: note.Term}
+	}
+	n.noted[NoGroup] = Noted{Term: 1}
+}
+
+func (n *Notary) takeIn(body []byte) error {
+	saved := &consensuspb.Notes{}
+	if err := saved.UnmarshalVT(body); err != nil {
+		return err
+	}
+	sets := map[uint64][]byte{}
+	for _, note := range saved.Notes {
+		sets[note.Group] = note.Sets
+		if note.SetsOf != 0 {
+			note.Sets = sets[note.SetsOf]
+		}
+		n.noted[note.Group] = n.noted[note.Group].With(note)
+	}
+	n.learn(saved.Starts)
+	return nil
+}
+
+// save writes what the disk lacks, and sends the answers that have waited for that. A build of level 2 would not see additions.
 func (n *Notary) save() {
+	mayAdd := n.config.Level() >= level.Three
+	var added bool
+	var err error
+	if mayAdd {
+		added, err = n.addChanges()
+	}
+	if !added {
+		err = n.saveAll(mayAdd)
+	}
+	if err != nil {
+		err = errs.New(errs.Full, "this notary cannot save its notes: %v", err)
+	}
+	n.release(err, false)
+}
+
+// addChanges writes the notes that have changed to both files, if they fit there.
+func (n *Notary) addChanges() (fits bool, err error) {
+	n.mu.Lock()
+	changes, due := n.changes, n.changes > n.saved
+	body := n.encode(maps.Keys(n.changedAt), len(n.changedAt), n.startsChangedAt > n.saved)
+	n.mu.Unlock()
+	if !due {
+		return true, nil
+	}
+	if len(body) == 0 {
+		body, _ = (&consensuspb.Notes{Trial: true}).MarshalVT() // It cannot fail.
+	}
+	if !n.file.Fits(len(body)) {
+		return false, nil
+	}
+	if err := n.file.Add(body); err != nil {
+		return true, err
+	}
+	n.reach(changes, changes, changes)
+	return true, nil
+}
+
+// saveAll writes all the notes to one file. The other has them after the next save.
+func (n *Notary) saveAll(roomy bool) error {
 	n.mu.Lock()
 	if len(n.noted) > n.sweepAt {
 		maps.DeleteFunc(n.noted, func(group uint64, _ Noted) bool { return n.config.Deleted(group) })
 		maps.DeleteFunc(n.removals, func(group uint64, _ namedRemovals) bool { return n.config.Deleted(group) })
 		n.sweepAt = 2 * len(n.noted)
 	}
-	all, changes, due := &consensuspb.Notes{}, n.changes, n.changes > n.saved
-	room := make([]consensuspb.Note, len(n.noted))
+	changes, inBoth, due := n.changes, n.begun, n.changes > n.saved
+	body := n.encode(maps.Keys(n.noted), len(n.noted), true)
+	n.mu.Unlock()
+	if !due {
+		return nil
+	}
+	began := time.Now()
+	if err := n.file.Save(body, roomy); err != nil {
+		return err
+	}
+	firm := inBoth
+	// If the node stops before the second write, and the first file is harmed as well, that is one of the faulty disks that a strict set bears.
+	if time.Since(began) >= slowSave {
+		firm = changes
+	}
+	n.reach(changes, inBoth, firm)
+	return nil
+}
+
+// reach follows a write.
+func (n *Notary) reach(begun, saved, firm uint64) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.begun, n.saved, n.firm = begun, saved, max(n.firm, firm)
+	// A map that has once held every group would stay as slow to walk.
+	unsaved := map[uint64]uint64{}
+	for group, change := range n.changedAt {
+		if change > saved {
+			unsaved[group] = change
+		}
+	}
+	n.changedAt = unsaved
+	if saved < begun {
+		n.saveSoon()
+	}
+}
+
+// encode returns a file's body with the notes of so many groups.
+func (n *Notary) encode(groups iter.Seq[uint64], count int, withStarts bool) []byte {
+	all, room := &consensuspb.Notes{Notes: make([]*consensuspb.Note, 0, count)}, make([]consensuspb.Note, count)
 	firstWith := map[string]uint64{}
-	for group, note := range n.noted {
+	for group := range groups {
+		note := n.noted[group]
 		saved := note.into(&room[len(all.Notes)], group)
 		saved.SetsOf = firstWith[note.sets]
 		if saved.SetsOf == 0 && note.sets != "" {
@@ -66,31 +154,13 @@ func (n *Notary) save() {
 		}
 		all.Notes = append(all.Notes, saved)
 	}
-	for peer, number := range n.starts {
-		all.Starts = append(all.Starts, StartToWire(peer, number))
+	if withStarts {
+		for peer, number := range n.starts {
+			all.Starts = append(all.Starts, StartToWire(peer, number))
+		}
 	}
-	n.mu.Unlock()
-	body, err := all.MarshalVT()
-	began := time.Now()
-	if err == nil && due {
-		err = n.file.Save(body)
-	}
-	if err != nil {
-		n.release(errs.New(errs.Full, "this notary cannot save its notes: %v", err), false)
-		return
-	}
-	n.mu.Lock()
-	n.saved, n.begun = n.begun, changes
-	if n.saved < changes {
-		n.saveSoon()
-	}
-	n.firm = max(n.firm, n.saved)
-	// If the node stops before the second write, and the first file is harmed as well, that is one of the faulty disks that a strict set bears.
-	if time.Since(began) >= slowSave {
-		n.firm = changes
-	}
-	n.mu.Unlock()
-	n.release(nil, false)
+	body, _ := all.MarshalVT() // It cannot fail.
+	return body
 }
 
 // release sends the answers that the disk now has, or with an error fails them all.

@@ -22,6 +22,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus/twin"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/proto/consensuspb"
 )
 
@@ -29,8 +30,10 @@ const (
 	notesFile = "notes"
 	// maxNoted groups fit in the file.
 	maxNoted = 1 << 17
-	// slowSave is how long a write must take for the notary to answer before the second.
+	// slowSave is how long a write of all the notes must take for the notary to answer before the second.
 	slowSave = time.Second
+	// sealAfter is long enough that a busy notary writes no seals.
+	sealAfter = 100 * time.Millisecond
 )
 
 // Config says where a notary keeps its notes.
@@ -43,12 +46,14 @@ type Config struct {
 	MustExist bool
 	// Deleted reports whether a group is known to have ended for good.
 	Deleted func(group uint64) bool
+	// Level returns the cluster's. Nil stands for the newest.
+	Level func() uint32
 }
 
 // Notary keeps the notes of one node.
 type Notary struct {
 	config Config
-	file   twin.Files
+	file   *twin.Log
 	wake   chan struct{}
 	// sweepAt is the number of notes at which those of deleted groups are next dropped.
 	sweepAt int
@@ -60,6 +65,9 @@ type Notary struct {
 	removals map[uint64]namedRemovals
 	// changes counts those in memory, of which the newer file has the first `begun`, and both have the first `saved`.
 	changes, begun, saved uint64
+	// changedAt has the last change of each note that not both files have, and startsChangedAt that of any start.
+	changedAt       map[uint64]uint64
+	startsChangedAt uint64
 	// firm are those that it may tell of. They are the saved ones, unless its disk is slow.
 	firm   uint64
 	held   []heldAnswer
@@ -83,9 +91,12 @@ func Serve(ctx context.Context, config Config) {
 
 // Open reads the notes. The caller hands the notary its calls, and has it Run.
 func Open(config Config) *Notary {
+	if config.Level == nil {
+		config.Level = func() uint32 { return level.Newest }
+	}
 	n := &Notary{
-		config: config, file: twin.Files{FS: config.FS, Stem: config.FS.PathJoin(config.Dir, notesFile)}, wake: make(chan struct{}, 1),
-		noted: map[uint64]Noted{}, starts: map[transport.Peer]uint64{}, removals: map[uint64]namedRemovals{},
+		config: config, file: twin.NewLog(config.FS, config.FS.PathJoin(config.Dir, notesFile)), wake: make(chan struct{}, 1),
+		noted: map[uint64]Noted{}, starts: map[transport.Peer]uint64{}, removals: map[uint64]namedRemovals{}, changedAt: map[uint64]uint64{},
 	}
 	n.load()
 	return n
@@ -93,11 +104,18 @@ func Open(config Config) *Notary {
 
 // Run saves notes, and sends the answers that wait for that, until ctx ends.
 func (n *Notary) Run(ctx context.Context) {
+	quiet := time.NewTimer(sealAfter)
+	defer quiet.Stop()
 	for {
 		select {
 		case <-n.wake:
 			n.save()
+			quiet.Reset(sealAfter)
+		case <-quiet.C:
+			n.file.Seal()
 		case <-ctx.Done():
+			n.file.Seal()
+			n.file.Close()
 			n.release(errs.New(errs.Unavailable, "this node is shutting down"), true)
 			return
 		}
@@ -180,8 +198,8 @@ func (n *Notary) take(notes *consensuspb.Notes, reply transport.Reply) (now bool
 		n.rememberNames(note)
 		later, had := n.learn(note.Starts), n.noted[note.Group]
 		if next := had.With(note); len(later) == 0 && next != had {
-			n.noted[note.Group] = next
 			n.changes++
+			n.noted[note.Group], n.changedAt[note.Group] = next, n.changes
 		}
 		notes.Notes[i] = n.noted[note.Group].into(&consensuspb.Note{}, note.Group)
 		notes.Notes[i].Upgraded = isOfARestart(note) // 120cca21 reads it.
@@ -213,8 +231,8 @@ func isOfARestart(note *consensuspb.Note) bool { return note.Term == 0 && len(no
 func (n *Notary) learn(starts []*consensuspb.Start) (later []*consensuspb.Start) {
 	for _, start := range starts {
 		if peer, number := PeerOf(start), start.GetNumber(); number > max(n.starts[peer], FirstStart) && number <= math.MaxInt64 {
-			n.starts[peer] = number
 			n.changes++
+			n.starts[peer], n.startsChangedAt = number, n.changes
 		}
 	}
 	return n.laterThan(starts)

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables/disktest"
 	"github.com/tidewater-imaging/varve/proto/consensuspb"
 )
@@ -27,11 +28,20 @@ func must(t *testing.T, err error) {
 type quietNotary struct{ *Notary }
 
 func startQuietNotary(disk vfs.FS, mustExist bool) quietNotary {
-	n := quietNotary{Open(Config{
-		FS: disk, Dir: "/", MustExist: mustExist, Log: slog.New(slog.DiscardHandler), Deleted: func(uint64) bool { return false },
-	})}
+	return startQuietNotaryAt(level.Newest, disk, mustExist)
+}
+
+func startQuietNotaryAt(at uint32, disk vfs.FS, mustExist bool) quietNotary {
+	n := quietNotary{Open(quietConfig(at, disk, "/", mustExist))}
 	n.work()
 	return n
+}
+
+func quietConfig(at uint32, disk vfs.FS, dir string, mustExist bool) Config {
+	return Config{
+		FS: disk, Dir: dir, MustExist: mustExist, Log: slog.New(slog.DiscardHandler),
+		Deleted: func(uint64) bool { return false }, Level: func() uint32 { return at },
+	}
 }
 
 func (n quietNotary) work() {
@@ -64,6 +74,12 @@ func TestANotaryWritesAgainWhatAFailedSyncHasLeftInMemory(t *testing.T) {
 }
 
 func TestOneHarmedFileCostsANotaryNothingAndWithTwoItSaysThatItCannotTell(t *testing.T) {
+	for _, at := range []uint32{level.Two, level.Three} {
+		harmFilesAt(t, at)
+	}
+}
+
+func harmFilesAt(t *testing.T, at uint32) {
 	overwrite := func(with []byte, at int64) func(vfs.FS, string) error {
 		return func(disk vfs.FS, path string) error {
 			f, err := disk.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
@@ -81,29 +97,31 @@ func TestOneHarmedFileCostsANotaryNothingAndWithTwoItSaysThatItCannotTell(t *tes
 	for name, harm := range harms {
 		for _, files := range [][]int{{0}, {1}, {0, 1}} {
 			disk := vfs.NewMem()
-			_, err := startQuietNotary(disk, false).tell(5)
-			must(t, err)
+			for index := range uint64(2) { // The second start's records are long enough to rot.
+				_, err := startQuietNotaryAt(at, disk, index > 0).tell(4 + index)
+				must(t, err)
+			}
 			for _, file := range files {
 				must(t, harm(disk, fmt.Sprint("/notes-", file)))
 			}
 			for range 2 {
-				has, err := startQuietNotary(disk, true).tell(0)
+				has, err := startQuietNotaryAt(at, disk, true).tell(0)
 				if err != nil || len(files) == 1 && (has.LastTerm != 1 || has.LastIndex != 5) || len(files) == 2 && has.LastTerm != CannotTell {
-					t.Errorf("with files %v %s it answers %v: %v", files, name, has, err)
+					t.Errorf("at level %d, with files %v %s it answers %v: %v", at, files, name, has, err)
 				}
 			}
 		}
 	}
 }
 
-func TestANotaryAnswersAfterOneWriteOnlyIfThatWasSlow(t *testing.T) {
+func TestANotaryAnswersAfterOneWriteOfAllItsNotesOnlyIfThatWasSlow(t *testing.T) {
 	for _, c := range []struct {
 		sync   time.Duration
 		writes int
 	}{{0, 2}, {slowSave, 1}} {
 		synctest.Test(t, func(t *testing.T) {
 			disk := disktest.New()
-			n, answered, writes := startQuietNotary(disk, false), false, 0
+			n, answered, writes := startQuietNotaryAt(level.Two, disk, false), false, 0
 			disk.SetHook(func(op disktest.Op, path string) error {
 				if op == disktest.Sync && strings.HasPrefix(path, "/notes") {
 					time.Sleep(c.sync)
