@@ -44,8 +44,8 @@ func (r *replica) back() {
 	r.endStage(stages.LogAppend, tally.OfMajority().Index)
 	b.Release(func(from ReplicaID, index uint64) { r.stepResponse(r.responseFrom(from, index)) })
 	r.reads.confirm(b.Backed().Read, r.seen.Index)
-	waitsForVoters := b.AskNotaries(tally)
-	if waitsForVoters {
+	waits := b.AskNotaries(tally)
+	if waits {
 		r.host.loop.awaitLate(r)
 	}
 }

@@ -6,7 +6,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus/backing"
 )
 
-// A voter is late after one to two waits, and the notaries are then asked in its place. On a busy machine a sound voter is often that
+// A voter or notary is late after one to two waits, and all the notaries are then asked in its place. On a busy machine a sound voter is often that
 // slow, and still answers before the notaries do. So such notes lengthen the wait for a few seconds. Only time depends on this.
 const (
 	// These are in hundredths of a tick.
@@ -15,7 +15,7 @@ const (
 	shrinkTicks = 4
 )
 
-// late holds the replicas that wait for their last voters. One timer serves them all, and only while there are any.
+// late holds the replicas that wait for their last holders. One timer serves them all, and only while there are any.
 type late struct {
 	waiting []lateReplica
 	armed   bool

@@ -12,12 +12,10 @@
 //	Acknowledge, Echo   a voter's promise comes, and is withheld from Raft
 //	Count               what is backed by now?
 //	Release             Raft hears that much
-//	AskNotaries         a note of the rest is queued in the host's Outbox, which sends one call to each notary
+//	AskNotaries         a note or read check for the rest is queued in the host's Outbox, which sends one call to each notary
 package backing
 
 import (
-	"slices"
-
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
 	"github.com/tidewater-imaging/varve/proto/consensuspb"
@@ -84,16 +82,16 @@ type Backing struct {
 type pledges struct {
 	promises []promise
 	backed   Extent
-	// due is what a majority had when the wait for the rest began, and overdue says that they are late.
+	// due is what a majority had when the wait for the other holders began, and overdue says that they are late.
 	due     Extent
 	overdue bool
 	// note is the oldest that is out, or nil. noting is what it is about, or what the last one was.
 	note   *Request
 	noting Extent
 	// notedAt is the tick at which the newest note was sent.
-	notedAt   uint64
-	later     []laterNote
-	readCheck readCheck
+	notedAt    uint64
+	later      []laterNote
+	readChecks []readCheck // oldest first
 
 	// presumed are the notaries of a group that has named none.
 	presumed []uint64
@@ -110,7 +108,7 @@ func New(replica Replica, outbox *Outbox) Backing { return Backing{replica: repl
 // Reset forgets all promises, for a new role or term. A leader's own entries follow its last.
 func (b *Backing) Reset() {
 	b.dropNotes()
-	b.dropReadCheck()
+	b.dropReadChecks()
 	b.pledges = pledges{}
 	if state := b.replica.State(); state.Leads {
 		b.backed.Index = state.Last
@@ -141,7 +139,7 @@ func (b *Backing) Count() Tally {
 	if !held.covers(b.noting) && b.isNoted(nobody) {
 		held = held.join(b.noting)
 		b.outbox.needless--
-		b.outbox.rememberQuickest(b.note, b.isVoter)
+		b.note.rememberQuickest()
 		b.note.drop()
 		b.note = nil
 	}
@@ -152,48 +150,58 @@ func (b *Backing) Count() Tally {
 	if b.IsStalled() {
 		b.backWithoutTheGone(tally.most)
 	}
-	b.checkReadsPastSlowNote(tally.most.Read)
+	b.countReadChecks(tally.most.Read)
 	return tally
 }
 
-// AskNotaries turns to them for what a majority has promised, and is not backed. If the other voters' promises would do, it
-// leaves them some time, and reports so. The caller then watches Due, and calls MarkOverdue if they are late.
-func (b *Backing) AskNotaries(tally Tally) (waitsForVoters bool) {
-	most := tally.most
-	if !b.replica.State().Reading {
+// AskNotaries turns to them for what a majority has promised, and is not backed. If the other voters' promises would do, or the
+// answers of a few notaries, it leaves those some time, and reports so. The caller then watches Due, and calls MarkOverdue if they are late.
+func (b *Backing) AskNotaries(tally Tally) (waits bool) {
+	most, state := tally.most, b.replica.State()
+	if !state.Reading {
+		most.Read, b.due.Read = 0, 0
+	}
+	if b.backed.covers(b.due) {
+		b.due, b.overdue = most, false
+	}
+	b.checkReads(state)
+	if b.readChecksSuffice() {
 		most.Read = 0
 	}
+	b.askForNote(most, tally.all)
+	if b.overdue {
+		b.widen()
+	}
+	return !b.overdue && !b.backed.covers(b.due)
+}
+
+// askForNote takes what a majority of the voters has promised, and what all have.
+func (b *Backing) askForNote(most, all Extent) {
 	if b.note != nil && (b.backed.covers(b.noting) || b.backed.covers(most)) {
 		b.outbox.needless++
 		b.note.drop()
 		b.note = nil
 	}
 	b.takeUpLaterNote(most)
-	if b.backed.covers(b.due) {
-		b.due, b.overdue = most, false
-	}
-	lackedTheLastNoted := tally.all.Index < b.noting.Index
+	lackedTheLastNoted := all.Index < b.noting.Index
 	switch {
 	case b.backed.covers(most):
 	case b.note != nil:
-		b.overlapSlowNote(most)
+		b.overlapNote(most)
 	case b.overdue || lackedTheLastNoted || b.lacksSuspect(most) || b.votersAreTooFew():
 		b.note, b.noting = b.sendNote(most), most
-	default:
-		return true
 	}
-	return false
 }
 
-// Due returns what a majority had when the wait for the other voters began, and whether that is still not backed.
+// Due returns what a majority had when the wait for the other holders began, and whether that is still not backed.
 func (b *Backing) Due() (due Extent, waits bool) { return b.due, !b.backed.covers(b.due) }
 
-// MarkOverdue has the notaries asked in the place of the voters that are late.
+// MarkOverdue has all the notaries asked, in the place of the holders that are late.
 func (b *Backing) MarkOverdue() { b.overdue = true }
 
 // sendNote names only an entry that a majority holds, or a voter that passes over this one could never reach it.
 func (b *Backing) sendNote(most Extent) *Request {
-	state, self := b.replica.State(), b.replica.ID()
+	state := b.replica.State()
 	note := &consensuspb.Note{Group: state.Group, Term: state.Term, Starts: b.promisedStarts()}
 	if state.Leads && most.Index > b.backed.Index {
 		note.LastTerm, note.LastIndex = state.Term, most.Index
@@ -204,10 +212,8 @@ func (b *Backing) sendNote(most Extent) *Request {
 			b.dropNotes()
 		}
 	})
-	request.Relays = slices.DeleteFunc(quorum.ReplicaIDs(b.voters()), func(id quorum.ReplicaID) bool {
-		return id == self || b.Promised(id) == Extent{}
-	})
-	request.sendToFew(b.isVoter, func(noted func(transport.Peer) bool) bool { return b.isHeld(most, request.Sets, noted, nobody) })
+	request.Relays = b.relays()
+	b.sendToFew(request, Extent{Index: b.backed.Index})
 	return request
 }
 

@@ -231,14 +231,17 @@ func TestAStalledGroupNamesWhomItLacksAndGoesOnOnceOneIsGivenUp(t *testing.T) {
 	}
 }
 
-func TestRequestsThatGatherBehindACallShareTheNext(t *testing.T) {
+func TestRequestsThatGatherBehindAFewCallsShareTheNext(t *testing.T) {
 	l := newLeader(t, nil)
-	for group := range uint64(4) {
+	for group := range uint64(maxCalls + 3) {
 		l.outbox.NewRequest(l, &consensuspb.Note{Group: group}, [][]uint64{setOf(4).ToWire()}, func(*consensuspb.Note) {}).Send()
 		l.turn()
 	}
-	first, second := l.answer(notary.KindNotes, 4, &consensuspb.Note{}), l.answer(notary.KindNotes, 4, &consensuspb.Note{})
-	if len(first.Notes.Notes) != 1 || len(second.Notes.Notes) != 3 || len(l.outbox.desks) > 0 {
-		t.Errorf("the calls had %v and %v, and %d desks are left", first.Notes, second.Notes, len(l.outbox.desks))
+	var sizes []int
+	for len(l.calls) > 0 {
+		sizes = append(sizes, len(l.answer(notary.KindNotes, 4, &consensuspb.Note{}).Notes.Notes))
+	}
+	if want := append(slices.Repeat([]int{1}, maxCalls), 3); !slices.Equal(sizes, want) || len(l.outbox.desks) > 0 {
+		t.Errorf("the calls had %v notes, and %d desks are left", sizes, len(l.outbox.desks))
 	}
 }

@@ -60,6 +60,7 @@ func (b *Backing) TakeEntries(entries []*raftpb.Entry) {
 		// One that cannot be read stops the replica when it is applied.
 		if notaries, err := ReadNaming(e.GetData()); err == nil {
 			b.namings = append(b.namings, naming{e.GetIndex(), notaries})
+			b.dropReadChecks() // They are not for this set.
 		}
 	}
 }
@@ -95,7 +96,7 @@ func (b *Backing) HasNotaries() bool {
 func (b *Backing) Presume(set []uint64) {
 	if !slices.Equal(set, b.presumed) {
 		b.dropNotes()
-		b.dropReadCheck()
+		b.dropReadChecks()
 		b.presumed = set
 	}
 }

@@ -1,6 +1,7 @@
 package backing
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/tidewater-imaging/varve/internal/base/transport"
@@ -11,18 +12,18 @@ import (
 const (
 	// maxNotesInACall keep it small when all of a node's groups ask at once.
 	maxNotesInACall = 16 << 10
-	// maxSetsRemembered is far more than the homes that one node leads in.
-	maxSetsRemembered = 1024
+	// maxCalls may be out to a notary before the next waits. Each turn of a busy leader then finds one free, and if the notary's disk
+	// is slow, all that gathers meanwhile shares the next.
+	maxCalls = 3
 )
 
-// Outbox gathers the requests of all of a host's replicas. Unless a notary is slow, one call to it is out at a time, and all that
-// has gathered meanwhile shares the next. So a note costs by the node, and not by the entry.
+// Outbox gathers the requests of all of a host's replicas. Those of one turn share a call to each notary, so a note costs by the node, and not by the entry.
 type Outbox struct {
-	ticks uint64
-	desks map[way]*desk
-	due   bool // some desk may have a call to make
-	// quickest are the notaries that made each set's last note count.
-	quickest map[setKey][]transport.Peer
+	ticks, turns uint64
+	desks        map[way]*desk
+	due          bool // some desk may have a call to make
+	circles      map[setKey]*circle
+	ailingUntil  map[transport.Peer]uint64 // a tick
 	// needless counts the notes that a voter has overtaken, less those that it has not.
 	needless int
 }
@@ -36,9 +37,9 @@ type way struct {
 // desk is what an Outbox keeps for one way.
 type desk struct {
 	queue []*Request
-	// calls are out, of which the last went at the tick sentAt.
-	calls  int
-	sentAt uint64
+	// calls are out, of which the last went at the tick sentAt. None has been answered since the tick awaitedSince.
+	calls                int
+	sentAt, awaitedSince uint64
 }
 
 // Call is for the host to make. Whatever comes of it must be given to Hear.
@@ -53,13 +54,14 @@ type Call struct {
 
 // NewOutbox returns an empty one.
 func NewOutbox() *Outbox {
-	return &Outbox{desks: map[way]*desk{}, quickest: map[setKey][]transport.Peer{}}
+	return &Outbox{desks: map[way]*desk{}, circles: map[setKey]*circle{}, ailingUntil: map[transport.Peer]uint64{}}
 }
 
 // Tick comes before that of any Backing.
 func (o *Outbox) Tick() {
 	o.ticks++
 	o.due = o.due || len(o.desks) > 0
+	maps.DeleteFunc(o.ailingUntil, func(_ transport.Peer, until uint64) bool { return until <= o.ticks })
 }
 
 // TakeNeedless returns by how many the notes that a late voter has made needless outnumber those that counted, since the last call.
@@ -87,13 +89,16 @@ func (o *Outbox) Flush(send func(*Call)) {
 	if !o.due {
 		return
 	}
-	o.due = false
+	o.due, o.turns = false, o.turns+1
 	for w, d := range o.desks {
-		if d.calls > 0 && o.ticks < d.sentAt+OverlapTicks {
+		if d.calls >= maxCalls && o.ticks < d.sentAt+OverlapTicks {
 			continue
 		}
 		requests := d.take()
 		if len(requests) > 0 {
+			if d.calls == 0 {
+				d.awaitedSince = o.ticks
+			}
 			d.calls, d.sentAt = d.calls+1, o.ticks
 			send(newCall(w, requests))
 		} else if d.calls == 0 {
@@ -114,8 +119,9 @@ func (d *desk) take() []*Request {
 
 func newCall(w way, requests []*Request) *Call {
 	call := &Call{To: w.notary.Peer(), Kind: w.kind, Notes: &consensuspb.Notes{EvenUnsaved: true}, way: w, requests: requests}
-	for _, r := range requests {
-		call.Notes.Notes = append(call.Notes.Notes, r.note)
+	call.Notes.Notes = make([]*consensuspb.Note, len(requests))
+	for i, r := range requests {
+		call.Notes.Notes[i] = r.note
 	}
 	if w.relay != 0 {
 		call.To, call.Notes.PassTo = w.relay.Peer(), uint64(w.notary)
@@ -125,8 +131,11 @@ func newCall(w way, requests []*Request) *Call {
 
 // Hear takes the answers to a call. Unless there is one for each note, the call has failed.
 func (o *Outbox) Hear(call *Call, answers []*consensuspb.Note) {
-	o.desks[call.way].calls--
-	o.due = true
+	d := o.desks[call.way]
+	d.calls, d.awaitedSince, o.due = d.calls-1, o.ticks, true
+	if len(answers) != len(call.requests) || answers[0].GetUnsaved() {
+		o.ailingUntil[call.way.notary.Peer()] = o.ticks + ailingTicks
+	}
 	for i, request := range call.requests {
 		var answer *consensuspb.Note
 		if len(answers) == len(call.requests) {
@@ -134,25 +143,4 @@ func (o *Outbox) Hear(call *Call, answers []*consensuspb.Note) {
 		}
 		request.hear(call.way.notary.Peer(), answer)
 	}
-}
-
-type setKey [quorum.MaxNotaries]uint64
-
-func keyOf(set []uint64) (key setKey) {
-	copy(key[:], set)
-	return key
-}
-
-// rememberQuickest takes a note that has just come to count.
-func (o *Outbox) rememberQuickest(note *Request, isVoter func(transport.Peer) bool) {
-	if len(o.quickest) >= maxSetsRemembered {
-		clear(o.quickest)
-	}
-	agreed := make([]transport.Peer, 0, len(note.agreed))
-	for _, id := range note.Sets[0] {
-		if peer := quorum.ReplicaID(id).Peer(); note.agreed[peer] && !isVoter(peer) {
-			agreed = append(agreed, peer)
-		}
-	}
-	o.quickest[keyOf(note.Sets[0])] = agreed
 }

@@ -6,12 +6,14 @@ import (
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
 )
 
-// As a rule a replica has one note out, and a node one call to each notary, so that all which gathers meanwhile shares the next.
-// On slow disks a commit would so wait for six syncs. There notes and calls overlap, and a notary answers after one sync, which makes it two.
+// An entry does not wait for the note of the one before it, nor a call for the answer to the last, unless a few are out already.
+// Beyond those they overlap only if they are slow, so that on slow disks a commit waits for no more of the notaries' syncs than it must.
 
 const (
 	// OverlapTicks after a note or a call, the next does not wait for its answer.
 	OverlapTicks = 5
+	// freelyOverlapping notes may follow the first at once.
+	freelyOverlapping = 3
 	// maxOverlapping notes span the life of a proposal.
 	maxOverlapping = 48
 )
@@ -25,9 +27,10 @@ type laterNote struct {
 // LaterNotes returns how many are out beside Note.
 func (b *Backing) LaterNotes() int { return len(b.later) }
 
-// overlapSlowNote takes what a majority has promised.
-func (b *Backing) overlapSlowNote(most Extent) {
-	if b.outbox.ticks < b.notedAt+OverlapTicks || b.LaterNotes() >= maxOverlapping {
+// overlapNote takes what a majority has promised.
+func (b *Backing) overlapNote(most Extent) {
+	isDue := b.LaterNotes() < freelyOverlapping || b.outbox.ticks >= b.notedAt+OverlapTicks
+	if !isDue || b.LaterNotes() >= maxOverlapping {
 		return
 	}
 	newest := b.noting

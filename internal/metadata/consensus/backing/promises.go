@@ -137,17 +137,38 @@ func (b *Backing) lacksSuspect(wanted Extent) bool {
 }
 
 // promisedStarts has that of every voter, since what one gives later is heard too.
-func (b *Backing) promisedStarts() (starts []*consensuspb.Start) {
-	for _, voter := range b.voters() {
-		id, start := quorum.ReplicaID(voter), b.replica.State().Start
-		if id != b.replica.ID() {
-			start = b.replica.StartOf(id.Peer())
-		}
-		// Its start may have been overtaken on another goroutine just now.
-		if i := slices.IndexFunc(b.promises, func(p promise) bool { return p.from == id }); i >= 0 {
-			start = b.promises[i].start
-		}
-		starts = append(starts, notary.StartToWire(id.Peer(), start))
+func (b *Backing) promisedStarts() []*consensuspb.Start {
+	voters := b.voters()
+	starts, room := make([]*consensuspb.Start, len(voters)), make([]consensuspb.Start, len(voters))
+	for i, voter := range voters {
+		peer := quorum.ReplicaID(voter).Peer()
+		starts[i] = &room[i]
+		starts[i].Node, starts[i].Incarnation, starts[i].Number = peer.Node, peer.Incarnation, b.promisedStart(quorum.ReplicaID(voter))
 	}
 	return starts
+}
+
+func (b *Backing) promisedStart(id quorum.ReplicaID) uint64 {
+	// Its start may have been overtaken on another goroutine just now.
+	if i := slices.IndexFunc(b.promises, func(p promise) bool { return p.from == id }); i >= 0 {
+		return b.promises[i].start
+	}
+	if id == b.replica.ID() {
+		return b.replica.State().Start
+	}
+	return b.replica.StartOf(id.Peer())
+}
+
+// namesThePromisedStarts reports whether a question that was asked before the promises came was about just those voters and starts.
+func (b *Backing) namesThePromisedStarts(question *consensuspb.Note) bool {
+	return slices.EqualFunc(question.Starts, b.voters(), func(start *consensuspb.Start, voter uint64) bool {
+		id := quorum.ReplicaID(voter)
+		return notary.PeerOf(start) == id.Peer() && start.Number == b.promisedStart(id)
+	})
+}
+
+// relays are the other voters that have been heard from.
+func (b *Backing) relays() []quorum.ReplicaID {
+	self := b.replica.ID()
+	return slices.DeleteFunc(quorum.ReplicaIDs(b.voters()), func(id quorum.ReplicaID) bool { return id == self || b.Promised(id) == Extent{} })
 }

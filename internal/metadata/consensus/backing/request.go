@@ -34,69 +34,102 @@ type Request struct {
 	// heard is called with each answer. One that has starts is a refusal.
 	heard func(answer *consensuspb.Note)
 
-	// out are the notaries that it is queued for or sent to, and agreed those that have taken it.
-	out, agreed map[transport.Peer]bool
-	failures    map[transport.Peer]int
-	// faulty are those that have answered, but cannot save, or may have lost a note.
-	faulty  []transport.Peer
-	dropped bool
+	circle *circle // if it has only one set
+	madeAt uint64  // a tick
+	// notaries are those that it has been queued for.
+	notaries                    []asked
+	widened, sentToAll, dropped bool
+
+	roomForNotaries [5]asked
+}
+
+// asked is how a request stands with one notary.
+type asked struct {
+	peer     transport.Peer
+	failures int32
+	// out says that it is queued or sent, and agreed that it was taken. A notary that is faulty has answered, but cannot save, or may have lost a note.
+	out, agreed, faulty bool
 }
 
 // NewRequest returns one that is not sent yet.
 func (o *Outbox) NewRequest(sender Sender, note *consensuspb.Note, sets [][]uint64, heard func(answer *consensuspb.Note)) *Request {
-	if note.LastIndex > 0 {
+	r := &Request{Sets: sets, outbox: o, sender: sender, kind: notary.KindNotes, note: note, heard: heard, madeAt: o.ticks}
+	r.notaries = r.roomForNotaries[:0]
+	if len(sets) == 1 {
+		r.circle = o.circleOf(sets[0])
+	}
+	switch {
+	case note.LastIndex == 0:
+	case r.circle != nil:
+		note.Sets = r.circle.encoded
+	default:
 		note.Sets = notary.EncodeSets(sets)
 	}
-	return &Request{
-		Sets: sets, outbox: o, sender: sender, kind: notary.KindNotes, note: note, heard: heard,
-		out: map[transport.Peer]bool{}, agreed: map[transport.Peer]bool{}, failures: map[transport.Peer]int{},
+	return r
+}
+
+// with returns how it stands with a notary.
+func (r *Request) with(peer transport.Peer) asked {
+	if i := r.placeOf(peer); i >= 0 {
+		return r.notaries[i]
 	}
+	return asked{peer: peer}
+}
+
+func (r *Request) placeOf(peer transport.Peer) int {
+	return slices.IndexFunc(r.notaries, func(n asked) bool { return n.peer == peer })
 }
 
 // Sender returns whose it is.
 func (r *Request) Sender() Sender { return r.sender }
 
 // Send queues it for those that neither have it nor are being asked. So it may be called again and again.
-func (r *Request) Send() { r.sendTo(func(transport.Peer) bool { return true }) }
-
-// sendToFew spares the rest of a set a call and its syncs. It asks as many as it takes, and first those that made the set's last note
-// count, be that another group's. The next tick sends it to all.
-func (r *Request) sendToFew(isVoter func(transport.Peer) bool, enough func(noted func(transport.Peer) bool) bool) {
-	set, quickest := quorum.NotariesFromWire(r.Sets[0]), r.outbox.quickest[keyOf(r.Sets[0])]
-	hasSomeToSpare := set.Wide() && set.Bears().Nodes > 0
-	if len(r.Sets) == 1 && len(quickest) > 0 && hasSomeToSpare {
-		var few []transport.Peer
-		among := func(peer transport.Peer) bool { return slices.Contains(few, peer) }
-		for _, peer := range slices.Concat(quickest, set.Peers()) {
-			if isVoter(peer) || among(peer) {
-				continue
-			}
-			few = append(few, peer)
-			if enough(among) {
-				r.sendTo(among)
-				return
-			}
-		}
-	}
-	r.Send()
-}
-
-func (r *Request) sendTo(wanted func(transport.Peer) bool) {
+func (r *Request) Send() {
+	r.sentToAll = true
 	for _, set := range r.Sets {
 		for _, id := range set {
-			peer := quorum.ReplicaID(id).Peer()
-			if !r.out[peer] && !r.agreed[peer] && wanted(peer) {
-				r.out[peer] = true
-				r.outbox.queue(r.wayTo(peer), r)
-			}
+			r.sendTo(quorum.ReplicaID(id).Peer())
 		}
+	}
+}
+
+// widen sends it, once, to the rest of those that pass the test.
+func (r *Request) widen(wanted func(transport.Peer) bool) {
+	if r == nil || r.sentToAll || r.widened {
+		return
+	}
+	r.widened = true
+	for _, peer := range r.circle.set.Peers() {
+		if wanted(peer) {
+			r.sendTo(peer)
+		}
+	}
+}
+
+// tick is Send, unless the few that it was sent to may yet answer soon.
+func (r *Request) tick() {
+	if r.sentToAll || r.isSlow() || slices.ContainsFunc(r.notaries, func(n asked) bool { return n.failures > 0 }) {
+		r.Send()
+	}
+}
+
+func (r *Request) isSlow() bool { return r.outbox.ticks >= r.madeAt+SlowNoteTicks }
+
+func (r *Request) sendTo(peer transport.Peer) {
+	i := r.placeOf(peer)
+	if i < 0 {
+		i, r.notaries = len(r.notaries), append(r.notaries, asked{peer: peer})
+	}
+	if n := &r.notaries[i]; !n.out && !n.agreed {
+		n.out = true
+		r.outbox.queue(r.wayTo(*n), r)
 	}
 }
 
 // wayTo tries each in turn.
-func (r *Request) wayTo(peer transport.Peer) way {
-	w := way{notary: quorum.NewReplicaID(peer, 0), kind: r.kind}
-	if turn := r.failures[peer] % (len(r.Relays) + 1); turn > 0 {
+func (r *Request) wayTo(n asked) way {
+	w := way{notary: quorum.NewReplicaID(n.peer, 0), kind: r.kind}
+	if turn := int(n.failures) % (len(r.Relays) + 1); turn > 0 {
 		w.relay = quorum.NewReplicaID(r.Relays[turn-1].Peer(), 0)
 	}
 	return w
@@ -104,7 +137,8 @@ func (r *Request) wayTo(peer transport.Peer) way {
 
 // mayReach reports whether some way to a notary has not failed yet.
 func (r *Request) mayReach(peer transport.Peer) bool {
-	return r.agreed[peer] || r.failures[peer] <= len(r.Relays)
+	n := r.with(peer)
+	return n.agreed || int(n.failures) <= len(r.Relays)
 }
 
 func (r *Request) moot() bool { return r.dropped || r.sender.HasStopped() }
@@ -116,10 +150,10 @@ func (r *Request) drop() {
 }
 
 // HasAgreed reports whether a notary has the note on its disk.
-func (r *Request) HasAgreed(peer transport.Peer) bool { return r.agreed[peer] }
+func (r *Request) HasAgreed(peer transport.Peer) bool { return r.with(peer).agreed }
 
 // IsFaulty reports whether a notary has said that it cannot save, or may have lost a note.
-func (r *Request) IsFaulty(peer transport.Peer) bool { return slices.Contains(r.faulty, peer) }
+func (r *Request) IsFaulty(peer transport.Peer) bool { return r.with(peer).faulty }
 
 // HasAnswered reports whether a notary has done either.
 func (r *Request) HasAnswered(peer transport.Peer) bool { return r.HasAgreed(peer) || r.IsFaulty(peer) }
@@ -137,34 +171,30 @@ func (r *Request) Notaries(test func(transport.Peer) bool) []quorum.ReplicaID {
 
 // hear takes a notary's answer, or nil if the call has failed. Its replica then sends it again at a tick.
 func (r *Request) hear(from transport.Peer, answer *consensuspb.Note) {
-	delete(r.out, from)
+	n := &r.notaries[r.placeOf(from)]
+	n.out = false
 	if answer == nil || r.moot() || r.sender.IsFencedOut(answer) {
-		r.failures[from]++
+		n.failures++
 		return
 	}
-	isNews := r.noteFaults(from, answer)
+	isNews := n.noteFaults(answer)
 	if !isNews {
 		return
 	}
+	n.agreed = len(answer.Starts) == 0 && !answer.Unsaved
 	r.sender.LearnStarts(answer.Starts)
-	r.agreed[from] = len(answer.Starts) == 0 && !answer.Unsaved
 	if !r.dropped {
 		r.sender.Do(func() { r.heard(answer) })
 	}
 }
 
 // noteFaults takes an answer that is unsaved for a failure too, and for news only the first time.
-func (r *Request) noteFaults(from transport.Peer, answer *consensuspb.Note) (isNews bool) {
-	wasFaulty, cannotTell := r.IsFaulty(from), answer.LastTerm == notary.CannotTell
-	if !wasFaulty && (answer.Unsaved || cannotTell) {
-		r.faulty = append(r.faulty, from)
-	}
+func (n *asked) noteFaults(answer *consensuspb.Note) (isNews bool) {
+	wasFaulty := n.faulty
+	n.faulty = answer.Unsaved || answer.LastTerm == notary.CannotTell
 	if answer.Unsaved {
-		r.failures[from]++
+		n.failures++
 		return !wasFaulty
-	}
-	if wasFaulty && !cannotTell {
-		r.faulty = slices.DeleteFunc(r.faulty, func(peer transport.Peer) bool { return peer == from })
 	}
 	return true
 }

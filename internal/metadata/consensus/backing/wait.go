@@ -12,15 +12,15 @@ import (
 
 // Tick sends the notes that are out to whoever has not taken them, and counts the wait.
 func (b *Backing) Tick() {
-	if b.readCheck.Request != nil {
-		b.readCheck.Send()
+	for _, check := range b.readChecks {
+		check.tick()
 	}
 	if b.note == nil {
 		return
 	}
-	b.note.Send()
+	b.note.tick()
 	for _, n := range b.later {
-		n.Send()
+		n.tick()
 	}
 	b.waitedTicks++
 	if b.IsStalled() {
