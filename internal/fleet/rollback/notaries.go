@@ -15,6 +15,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus/notary"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 )
 
 const (
@@ -44,9 +45,9 @@ func (w *Witness) lookAtNotaries() {
 func (w *Witness) serveAsNotary(ctx context.Context) {
 	notary.Serve(ctx, notary.Config{
 		FS: w.Syncs, Dir: w.Dir, Net: w.Net, Log: w.Log,
-		MustExist: w.HasRun,
-		Deleted:   func(group uint64) bool { return w.Maps.Map().NamespaceByID(group).GetTombstone() != nil },
-		Level:     func() uint32 { return w.Maps.Map().ClusterLevel() },
+		MustExist:    w.HasRun,
+		Deleted:      func(group uint64) bool { return w.Maps.Map().NamespaceByID(group).GetTombstone() != nil },
+		AtLevelThree: func() bool { return w.Maps.Map().ClusterLevel() >= level.Three },
 	})
 }
 

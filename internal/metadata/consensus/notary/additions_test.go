@@ -12,7 +12,6 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus/twin"
-	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables/disktest"
 	"github.com/tidewater-imaging/varve/proto/consensuspb"
 )
@@ -101,7 +100,7 @@ func TestANoteWaitsForOneSync(t *testing.T) {
 // A build of level 2 reads the files as twin.Files does.
 func TestBelowLevel3EachFilesRecordHasAllThatWasConfirmed(t *testing.T) {
 	disk := vfs.NewMem()
-	n := startQuietNotaryAt(level.Two, disk, false)
+	n := startQuietNotaryAt(2, disk, false)
 	for index := range uint64(5) {
 		_, err := n.tell(1 + index)
 		must(t, err)
@@ -141,11 +140,11 @@ func TestANotaryThatHasLostAnAdditionDoesNotAnswerFromAnEarlierNote(t *testing.T
 }
 
 func BenchmarkANoteBesideIdleGroups(b *testing.B) {
-	for _, at := range []uint32{level.Two, level.Three} {
+	for _, level := range []uint32{2, 3} {
 		for _, idle := range []uint64{200, 10_000} {
-			b.Run(fmt.Sprint("level=", at, "/idle=", idle), func(b *testing.B) {
+			b.Run(fmt.Sprint("level=", level, "/idle=", idle), func(b *testing.B) {
 				disk := &countedDisk{FS: vfs.Default}
-				n := quietNotary{Open(quietConfig(at, disk, b.TempDir(), false))}
+				n := quietNotary{Open(quietConfig(level, disk, b.TempDir(), false))}
 				defer n.file.Close()
 				n.noteGroups(b, idle)
 				disk.bytes.Store(0)

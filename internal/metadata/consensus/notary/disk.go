@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
-	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/proto/consensuspb"
 )
 
@@ -59,7 +58,8 @@ func (n *Notary) takeIn(body []byte) error {
 
 // save writes what the disk lacks, and sends the answers that have waited for that. A build of level 2 would not see additions.
 func (n *Notary) save() {
-	mayAdd := n.config.Level() >= level.Three
+	n.sweep()
+	mayAdd := n.config.AtLevelThree()
 	var added bool
 	var err error
 	if mayAdd {
@@ -72,6 +72,17 @@ func (n *Notary) save() {
 		err = errs.New(errs.Full, "this notary cannot save its notes: %v", err)
 	}
 	n.release(err, false)
+}
+
+// sweep drops the notes of deleted groups.
+func (n *Notary) sweep() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if len(n.noted) > n.sweepAt {
+		maps.DeleteFunc(n.noted, func(group uint64, _ Noted) bool { return n.config.Deleted(group) })
+		maps.DeleteFunc(n.removals, func(group uint64, _ namedRemovals) bool { return n.config.Deleted(group) })
+		n.sweepAt = 2 * len(n.noted)
+	}
 }
 
 // addChanges writes the notes that have changed to both files, if they fit there.
@@ -99,11 +110,6 @@ func (n *Notary) addChanges() (fits bool, err error) {
 // saveAll writes all the notes to one file. The other has them after the next save.
 func (n *Notary) saveAll(roomy bool) error {
 	n.mu.Lock()
-	if len(n.noted) > n.sweepAt {
-		maps.DeleteFunc(n.noted, func(group uint64, _ Noted) bool { return n.config.Deleted(group) })
-		maps.DeleteFunc(n.removals, func(group uint64, _ namedRemovals) bool { return n.config.Deleted(group) })
-		n.sweepAt = 2 * len(n.noted)
-	}
 	changes, inBoth, due := n.changes, n.begun, n.changes > n.saved
 	body := n.encode(maps.Keys(n.noted), len(n.noted), true)
 	n.mu.Unlock()

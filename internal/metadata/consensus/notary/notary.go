@@ -22,7 +22,6 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus/twin"
-	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/proto/consensuspb"
 )
 
@@ -46,8 +45,8 @@ type Config struct {
 	MustExist bool
 	// Deleted reports whether a group is known to have ended for good.
 	Deleted func(group uint64) bool
-	// Level returns the cluster's. Nil stands for the newest.
-	Level func() uint32
+	// AtLevelThree reports whether no build of a lower level can open the files any more. Nil means that none can.
+	AtLevelThree func() bool
 }
 
 // Notary keeps the notes of one node.
@@ -91,8 +90,8 @@ func Serve(ctx context.Context, config Config) {
 
 // Open reads the notes. The caller hands the notary its calls, and has it Run.
 func Open(config Config) *Notary {
-	if config.Level == nil {
-		config.Level = func() uint32 { return level.Newest }
+	if config.AtLevelThree == nil {
+		config.AtLevelThree = func() bool { return true }
 	}
 	n := &Notary{
 		config: config, file: twin.NewLog(config.FS, config.FS.PathJoin(config.Dir, notesFile)), wake: make(chan struct{}, 1),

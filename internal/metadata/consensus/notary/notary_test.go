@@ -12,7 +12,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tidewater-imaging/varve/internal/base/transport"
-	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables/disktest"
 	"github.com/tidewater-imaging/varve/proto/consensuspb"
 )
@@ -28,19 +27,19 @@ func must(t *testing.T, err error) {
 type quietNotary struct{ *Notary }
 
 func startQuietNotary(disk vfs.FS, mustExist bool) quietNotary {
-	return startQuietNotaryAt(level.Newest, disk, mustExist)
+	return startQuietNotaryAt(3, disk, mustExist)
 }
 
-func startQuietNotaryAt(at uint32, disk vfs.FS, mustExist bool) quietNotary {
-	n := quietNotary{Open(quietConfig(at, disk, "/", mustExist))}
+func startQuietNotaryAt(level uint32, disk vfs.FS, mustExist bool) quietNotary {
+	n := quietNotary{Open(quietConfig(level, disk, "/", mustExist))}
 	n.work()
 	return n
 }
 
-func quietConfig(at uint32, disk vfs.FS, dir string, mustExist bool) Config {
+func quietConfig(level uint32, disk vfs.FS, dir string, mustExist bool) Config {
 	return Config{
 		FS: disk, Dir: dir, MustExist: mustExist, Log: slog.New(slog.DiscardHandler),
-		Deleted: func(uint64) bool { return false }, Level: func() uint32 { return at },
+		Deleted: func(uint64) bool { return false }, AtLevelThree: func() bool { return level >= 3 },
 	}
 }
 
@@ -74,12 +73,12 @@ func TestANotaryWritesAgainWhatAFailedSyncHasLeftInMemory(t *testing.T) {
 }
 
 func TestOneHarmedFileCostsANotaryNothingAndWithTwoItSaysThatItCannotTell(t *testing.T) {
-	for _, at := range []uint32{level.Two, level.Three} {
-		harmFilesAt(t, at)
+	for _, level := range []uint32{2, 3} {
+		harmFilesAt(t, level)
 	}
 }
 
-func harmFilesAt(t *testing.T, at uint32) {
+func harmFilesAt(t *testing.T, level uint32) {
 	overwrite := func(with []byte, at int64) func(vfs.FS, string) error {
 		return func(disk vfs.FS, path string) error {
 			f, err := disk.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
@@ -98,16 +97,16 @@ func harmFilesAt(t *testing.T, at uint32) {
 		for _, files := range [][]int{{0}, {1}, {0, 1}} {
 			disk := vfs.NewMem()
 			for index := range uint64(2) { // The second start's records are long enough to rot.
-				_, err := startQuietNotaryAt(at, disk, index > 0).tell(4 + index)
+				_, err := startQuietNotaryAt(level, disk, index > 0).tell(4 + index)
 				must(t, err)
 			}
 			for _, file := range files {
 				must(t, harm(disk, fmt.Sprint("/notes-", file)))
 			}
 			for range 2 {
-				has, err := startQuietNotaryAt(at, disk, true).tell(0)
+				has, err := startQuietNotaryAt(level, disk, true).tell(0)
 				if err != nil || len(files) == 1 && (has.LastTerm != 1 || has.LastIndex != 5) || len(files) == 2 && has.LastTerm != CannotTell {
-					t.Errorf("at level %d, with files %v %s it answers %v: %v", at, files, name, has, err)
+					t.Errorf("at level %d, with files %v %s it answers %v: %v", level, files, name, has, err)
 				}
 			}
 		}
@@ -121,7 +120,7 @@ func TestANotaryAnswersAfterOneWriteOfAllItsNotesOnlyIfThatWasSlow(t *testing.T)
 	}{{0, 2}, {slowSave, 1}} {
 		synctest.Test(t, func(t *testing.T) {
 			disk := disktest.New()
-			n, answered, writes := startQuietNotaryAt(level.Two, disk, false), false, 0
+			n, answered, writes := startQuietNotaryAt(2, disk, false), false, 0
 			disk.SetHook(func(op disktest.Op, path string) error {
 				if op == disktest.Sync && strings.HasPrefix(path, "/notes") {
 					time.Sleep(c.sync)
