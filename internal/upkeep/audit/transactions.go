@@ -6,17 +6,19 @@ import (
 	"encoding/binary"
 	"math"
 
-	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
+
+// leaseIndexLevel is the first at which leases have an index.
+const leaseIndexLevel = 3
 
 func (p *pass) lease(key []byte, cursor *tables.Cursor) {
 	lease := decode[pb.Lease](cursor)
 	if lease.Id != numberAt(key, 0) || lease.Id > p.header.Applied || lease.PublishedBytes > lease.BudgetBytes {
 		p.fault("%s is not as an entry can have left it", describe(key))
 	}
-	if p.header.Level >= level.Three {
+	if p.header.Level >= leaseIndexLevel {
 		p.add(bookLeaseIndex, leaseIndexKey(lease), 1)
 	}
 	t := lease.Transaction
