@@ -8,14 +8,11 @@ import (
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
-// leastPartBytes is the least that S3 takes for any part but the last. No file up to this size has uneven blocks.
-const leastPartBytes = 5 << 20
-
-// HealParts mends the lost files that came as S3 multipart uploads, in every version, from sources that have their content.
-// An upload heals any other lost file, but not these, since their blocks end where their parts did. It makes no version, and
-// returns how many bytes it has sent. Streams are passed over. Of the options, Author and Protection count.
+// HealParts mends the lost files that came as S3 multipart uploads or by appends, in every version, from sources that have their
+// content. An upload heals any other lost file, but not these, since their blocks end where their parts did. It makes no version,
+// and returns how many bytes it has sent. Streams are passed over. Of the options, Author and Protection count.
 func (c *Client) HealParts(ctx context.Context, namespace string, sources []Source, options PublishOptions) (sentBytes int64, err error) {
-	sources = slices.DeleteFunc(slices.Clone(sources), func(s Source) bool { return s.once || s.size <= leastPartBytes })
+	sources = slices.DeleteFunc(slices.Clone(sources), func(s Source) bool { return s.once || s.size <= 1 })
 	if len(sources) == 0 {
 		return 0, nil
 	}

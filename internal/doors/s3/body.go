@@ -145,6 +145,14 @@ func (b *body) Read(buffer []byte) (n int, _ error) {
 // Skipped makes it a upload.Content.
 func (b *body) Skipped() *blockpb.Block { return nil }
 
+// Borrow and Return make it an upload.Borrower.
+func (b *body) Borrow() { b.md5.lent = true }
+
+func (b *body) Return() <-chan struct{} {
+	b.md5.lent = false
+	return b.md5.caughtUp()
+}
+
 // verdict follows whoever has read the body, and failed with err or not. What was wrong with the body comes first.
 func (b *body) verdict(err error) error {
 	switch {

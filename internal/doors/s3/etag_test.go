@@ -3,22 +3,36 @@ package s3
 import (
 	"bytes"
 	"crypto/md5"
-	"crypto/rand"
-	"slices"
+	"math/rand/v2"
 	"testing"
 )
 
-func TestAnEtagIsTheMD5ThoughItsReaderReusesItsBuffer(t *testing.T) {
-	data := make([]byte, 3*inlineBytes+7)
-	_, _ = rand.Read(data)
-	want := md5.Sum(data)
-	for _, step := range []int{1000, 16 << 10, readBytes} {
-		h, buffer := newEtagHash(), make([]byte, step)
-		for piece := range slices.Chunk(data, step) {
-			h.add(buffer[:copy(buffer, piece)])
+func TestAnETagIsTheMD5WhicheverOfItsBytesAreLent(t *testing.T) {
+	t.Parallel()
+	for seed := range byte(20) {
+		source := rand.NewChaCha8([32]byte{seed})
+		random, b, want := rand.New(source), &body{md5: newEtagHash()}, md5.New()
+		give := func(into []byte) {
+			_, _ = source.Read(into)
+			want.Write(into)
+			b.md5.add(into)
 		}
-		if first := h.sum(); !bytes.Equal(first, want[:]) || !bytes.Equal(h.sum(), first) {
-			t.Errorf("the sum is wrong after steps of %d", step)
+		reused, lent := make([]byte, readBytes), make([]byte, 4*readBytes)
+		for range random.IntN(12) {
+			for range random.IntN(8) {
+				give(reused[:random.IntN(readBytes+1)])
+			}
+			b.Borrow()
+			for i := range random.IntN(5) {
+				give(lent[i*readBytes:][:random.IntN(readBytes+1)])
+			}
+			returned := b.Return()
+			give(reused[:100])
+			<-returned
+			clear(lent)
+		}
+		if !bytes.Equal(b.md5.sum(), want.Sum(nil)) {
+			t.Errorf("seed %d gives another sum", seed)
 		}
 	}
 }

@@ -41,19 +41,20 @@ func (p *Publish) storeFile(change *varvepb.Change, content upload.Content) ([]*
 			return nil, p.pl.namespaces.CheckSuccessor(p.ctx, p.ns, err)
 		}
 	}
-	size := change.GetPut().Size
+	put := change.GetPut()
+	defer func() { put.Appends = false }() // The log has no use for it.
 	if p.repeat.blockBytes == 0 {
-		return p.upload.File(change.Path, size, content)
+		return p.upload.File(change.Path, put, content)
 	}
 	described := upload.NewDescriber(content, p.repeat.blockBytes)
 	if p.repeat.noRoom == nil {
-		if _, err := p.upload.File(change.Path, size, described); p.repeat.unlessNoRoom(err) != nil {
+		if _, err := p.upload.File(change.Path, put, described); p.repeat.unlessNoRoom(err) != nil {
 			return nil, err
 		}
 	}
 	blocks, err := described.Blocks(change.Path)
 	if err == nil {
-		err = upload.CheckCut(change.Path, size, blocks, p.repeat.blockBytes)
+		err = upload.CheckCut(change.Path, put, blocks, p.repeat.blockBytes)
 	}
 	return blocks, err
 }

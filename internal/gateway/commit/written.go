@@ -9,7 +9,8 @@ import (
 )
 
 const (
-	// leastPartBytes is the least that S3 takes for any part but the last. No file up to this size has uneven blocks.
+	// leastPartBytes is the least that S3 takes for any part but the last. A smaller file has uneven blocks only by
+	// appends. To look for a lost one after every small publish would double its cost, so the command line does that itself.
 	leastPartBytes = 5 << 20
 	maxWritten     = 10_000
 )

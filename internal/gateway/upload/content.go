@@ -21,6 +21,14 @@ type Content interface {
 	Skipped() *blockpb.Block
 }
 
+// Borrower is Content that has a slow use of its own for its bytes, as S3's MD5 is. It may go on with that in a large block's
+// buffer, while the block is being stored.
+type Borrower interface {
+	// Borrow says that what Read gives from now on stays as it is, until the channel of the next Return is closed.
+	Borrow()
+	Return() <-chan struct{}
+}
+
 // Whole is the Content of a file with no block left out.
 type Whole struct{ io.Reader }
 

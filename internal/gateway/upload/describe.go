@@ -9,6 +9,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/recycle"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
+	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
 // Describer is a file's Content that notes, as it is read, the blocks that an upload cuts it into. It stores nothing.
@@ -64,15 +65,15 @@ func (d *Describer) Blocks(path string) ([]*blockpb.Block, error) {
 }
 
 // CheckCut holds a file that was only described to what File demands of one that is stored.
-func CheckCut(path string, size *uint64, blocks []*blockpb.Block, blockBytes int) error {
+func CheckCut(path string, put *varvepb.Put, blocks []*blockpb.Block, blockBytes int) error {
 	total := uint64(0)
 	for _, b := range blocks {
-		if total%uint64(blockBytes) != 0 || int(b.Size) > blockBytes {
+		if !mayFollow(put, total, b, blockBytes) {
 			return errUneven(path, blockBytes)
 		}
 		total += uint64(b.Size)
 	}
-	if size != nil && total != *size {
+	if put.Size != nil && total != *put.Size {
 		return errOtherSize(path)
 	}
 	return nil

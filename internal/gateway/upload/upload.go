@@ -189,8 +189,9 @@ func (u *Upload) stripeFor(packBytes int) *block.Scheme {
 }
 
 // File reads one file to its end. The hashes of its large blocks are filled in by the next Flush.
-func (u *Upload) File(path string, size *uint64, content Content) ([]*blockpb.Block, error) {
+func (u *Upload) File(path string, put *varvepb.Put, content Content) ([]*blockpb.Block, error) {
 	var blocks []*blockpb.Block
+	size := put.Size
 	for total := uint64(0); ; {
 		left := u.leftBytes
 		if size != nil {
@@ -213,8 +214,7 @@ func (u *Upload) File(path string, size *uint64, content Content) ([]*blockpb.Bl
 			if b == nil {
 				continue
 			}
-			// Equal files must have equal blocks.
-			if total%uint64(u.blockBytes()) != 0 || int(b.Size) > u.blockBytes() {
+			if !mayFollow(put, total, b, u.blockBytes()) {
 				return nil, errUneven(path, u.blockBytes())
 			}
 			blocks, total = u.few.addToFile(blocks, b), total+uint64(b.Size)
@@ -229,6 +229,12 @@ func (u *Upload) File(path string, size *uint64, content Content) ([]*blockpb.Bl
 			return blocks, nil
 		}
 	}
+}
+
+// mayFollow reports whether a block may come after so many bytes of a file. Equal files must have equal blocks, or no upload
+// could skip them. Only an append is excused, since it would else have to store its file's last block again.
+func mayFollow(put *varvepb.Put, fileBytes uint64, b *blockpb.Block, blockBytes int) bool {
+	return put.Appends || fileBytes%uint64(blockBytes) == 0 && int(b.Size) <= blockBytes
 }
 
 func errUneven(path string, blockBytes int) error {
@@ -276,16 +282,29 @@ func (u *Upload) block(content io.Reader, mostBytes int) (b *blockpb.Block, ende
 	copy(buffer, start)
 	hasher := new(block.Hasher)
 	u.burst.hashers = append(u.burst.hashers, hasher)
-	pace := u.up.newPace()
-	for more := 0; !ended && n < mostBytes; n += more {
-		hasher.Follow(buffer[:n])
-		step := pace.Step(u.writing, min(block.LargeBytes, mostBytes-n))
-		if more, ended, err = fill(content, buffer[n:n+step]); err != nil {
-			return nil, false, err
-		}
+	if !ended && n < mostBytes {
+		n, ended, err = u.fillLarge(content, buffer[:mostBytes], n, hasher)
+	}
+	if err != nil {
+		return nil, false, err
 	}
 	b, err = u.writeLarge(buffer[:n], scheme, hasher)
 	return b, ended, err
+}
+
+// fillLarge reads the rest of a block, of which the burst's buffer has the first n bytes.
+func (u *Upload) fillLarge(content io.Reader, buffer []byte, n int, hasher *block.Hasher) (_ int, ended bool, err error) {
+	if borrower, borrows := content.(Borrower); borrows {
+		borrower.Borrow()
+		defer func() { u.burst.borrowed = append(u.burst.borrowed, borrower.Return()) }()
+	}
+	pace := u.up.newPace()
+	for more := 0; !ended && err == nil && n < len(buffer); n += more {
+		hasher.Follow(buffer[:n])
+		step := pace.Step(u.writing, min(block.LargeBytes, len(buffer)-n))
+		more, ended, err = fill(content, buffer[n:n+step])
+	}
+	return n, ended, err
 }
 
 // writeLarge makes a pack of one block.
@@ -370,11 +389,16 @@ type burst struct {
 	// Each of describe returns its pack's blocks, or none if it need not be stored.
 	describe []func([]byte) []*blockpb.Block
 	hashers  []*block.Hasher
+	// Each of borrowed is closed once a Borrower has done with the buffer.
+	borrowed []<-chan struct{}
 }
 
 func (b *burst) giveBack(to *block.Buffers) {
 	for _, h := range b.hashers {
 		h.Stop()
+	}
+	for _, returned := range b.borrowed {
+		<-returned
 	}
 	to.Put(b.buffer)
 }
