@@ -49,7 +49,13 @@ type Block struct {
 	Protection string `json:"protection,omitempty"`
 	// Nodes are names, in shard order.
 	Nodes []string `json:"nodes,omitzero"`
+	// SliceHashes has 16 bytes for each SliceBytes of a larger block: their XXH3 of 128 bits, in big-endian order. With it a range
+	// can be checked without the whole block. Only a Stat has it, and not for every block.
+	SliceHashes []byte `json:"-"`
 }
+
+// SliceBytes is how much of a block each of its SliceHashes covers.
+const SliceBytes = 2 << 20
 
 // Stat is a file with its blocks.
 type Stat struct {
@@ -71,7 +77,7 @@ func (c *Client) Stat(ctx context.Context, file Address) (Stat, error) {
 	stat := Stat{File: decodeFile(out.File), At: out.At}
 	stat.Blocks = make([]Block, len(out.Blocks))
 	for i, b := range out.Blocks {
-		stat.Blocks[i] = Block{SHA256: b.Sha256, Size: int64(b.Size), Protection: b.Protection, Nodes: orEmpty(b.Nodes)}
+		stat.Blocks[i] = Block{SHA256: b.Sha256, Size: int64(b.Size), Protection: b.Protection, Nodes: orEmpty(b.Nodes), SliceHashes: b.SliceHashes}
 	}
 	return stat, nil
 }

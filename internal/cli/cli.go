@@ -100,7 +100,7 @@ func (a *app) rootCommand() *cobra.Command {
 	flags.StringSliceVar(&a.namespaceIDs, "namespace-id", nil, "`NAME=ID` of the very namespace that is meant, and no other of its name")
 
 	addGroup(root, "Files:", a.putCommand(), a.syncCommand(), a.getCommand(), a.catCommand(), a.lsCommand(), a.statCommand(), a.duCommand(),
-		a.rmCommand(), a.cpCommand(), a.mvCommand(), a.verifyCommand())
+		a.rmCommand(), a.cpCommand(), a.mvCommand(), a.verifyCommand(), a.mountCommand())
 	addGroup(root, "Versions:", a.logCommand(), a.diffCommand(), a.rollbackCommand(), a.revertCommand(), a.txnCommand(), a.branchCommand(), a.snapshotCommand())
 	addGroup(root, "Namespaces:", a.nsCommand(), a.mirrorCommand(), a.auditCommand(), a.lostCommand())
 	addGroup(root, "Access:", a.keyCommand(), a.tokenCommand(), a.configCommand())

@@ -24,7 +24,7 @@ func layers() [][]string {
 		{"lab/simulation/"},
 		{"lab/"},
 		{"internal/cli"},
-		{"internal/cli/dev", "internal/mirror"},
+		{"internal/cli/dev", "internal/mirror", "internal/mount"},
 		{"client"},
 		{"internal/node"},
 		{"internal/doors/api", "internal/doors/console", "internal/doors/s3"},

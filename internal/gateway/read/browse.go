@@ -34,8 +34,11 @@ func (d *Download) descriptionBytes() int64 {
 		return 0
 	}
 	blocks := d.Length / (described / uint64(len(d.first.Places)))
-	return int64(min(blocks, namespace.MaxFileBlocks)) * describedBlockBytes
+	return int64(min(blocks, namespace.MaxFileBlocks))*describedBlockBytes + int64(min(d.Length, slicesDescribedBytes)/block.SliceBytes)*sliceHashBytes
 }
+
+// slicesDescribedBytes of a file have their slices' hashes in a Stat, which adds 8 MiB to it.
+const slicesDescribedBytes, sliceHashBytes = 1 << 40, int64(len(block.SliceHash{}))
 
 // Stat describes a file, and where each of its blocks lies.
 func (rd *Reader) Stat(ctx context.Context, r *varvepb.StatRequest) (*varvepb.StatResponse, error) {
@@ -55,6 +58,9 @@ func (rd *Reader) Stat(ctx context.Context, r *varvepb.StatRequest) (*varvepb.St
 			Sha256:     hex.EncodeToString(p.place.Block.Sha256),
 			Size:       uint64(p.place.Block.Size),
 			Protection: block.FormatScheme(p.place.Pack.Scheme),
+		}
+		if block.Sliced(p.place) && p.fileOffset < slicesDescribedBytes {
+			b.SliceHashes = p.place.SliceHashes
 		}
 		for _, shard := range p.place.Pack.Shards {
 			b.Nodes = append(b.Nodes, rd.namespaces.NodeName(shard.Node))
