@@ -4831,7 +4831,10 @@ type Put struct {
 	// The file's size, if it is known. The bytes must then match it, and the gateway needs less memory.
 	Size *uint64 `protobuf:"varint,4,opt,name=size,proto3,oneof" json:"size,omitempty"`
 	// For a copy: those of the File that it was read from.
-	S3Headers     map[string]string `protobuf:"bytes,601,rep,name=s3_headers,json=s3Headers,proto3" json:"s3_headers,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	S3Headers map[string]string `protobuf:"bytes,601,rep,name=s3_headers,json=s3Headers,proto3" json:"s3_headers,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The file begins with the blocks of one that it adds to, which are named as `known`. Those may have any sizes, and so the
+	// file's etag may differ from that of the same bytes in one upload.
+	Appends       bool `protobuf:"varint,165,opt,name=appends,proto3" json:"appends,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4899,6 +4902,13 @@ func (x *Put) GetS3Headers() map[string]string {
 		return x.S3Headers
 	}
 	return nil
+}
+
+func (x *Put) GetAppends() bool {
+	if x != nil {
+		return x.Appends
+	}
+	return false
 }
 
 type Delete struct {
@@ -5693,7 +5703,10 @@ type Block struct {
 	// Such as "6+3" or "3x".
 	Protection string `protobuf:"bytes,3,opt,name=protection,proto3" json:"protection,omitempty"`
 	// Node names, in shard order.
-	Nodes         []string `protobuf:"bytes,4,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	Nodes []string `protobuf:"bytes,4,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	// In a Stat, for a block of over 2 MiB: the XXH3 of 128 bits, big-endian, of each 2 MiB of it. So a range can be checked without
+	// the whole block. Blocks beyond a file's first TiB have none, and nor do those of early releases.
+	SliceHashes   []byte `protobuf:"bytes,166,opt,name=slice_hashes,json=sliceHashes,proto3" json:"slice_hashes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5752,6 +5765,13 @@ func (x *Block) GetProtection() string {
 func (x *Block) GetNodes() []string {
 	if x != nil {
 		return x.Nodes
+	}
+	return nil
+}
+
+func (x *Block) GetSliceHashes() []byte {
+	if x != nil {
+		return x.SliceHashes
 	}
 	return nil
 }
@@ -10785,14 +10805,15 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\v_if_version\":\n" +
 	"\x04Seen\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x18\n" +
-	"\awritten\x18\x02 \x01(\x04R\awritten\"\xd6\x02\n" +
+	"\awritten\x18\x02 \x01(\x04R\awritten\"\xf1\x02\n" +
 	"\x03Put\x12!\n" +
 	"\fcontent_type\x18\x01 \x01(\tR\vcontentType\x127\n" +
 	"\bmetadata\x18\x02 \x03(\v2\x1b.varve.v1.Put.MetadataEntryR\bmetadata\x12\x18\n" +
 	"\acontent\x18\x03 \x01(\fR\acontent\x12\x17\n" +
 	"\x04size\x18\x04 \x01(\x04H\x00R\x04size\x88\x01\x01\x12<\n" +
 	"\n" +
-	"s3_headers\x18\xd9\x04 \x03(\v2\x1c.varve.v1.Put.S3HeadersEntryR\ts3Headers\x1a;\n" +
+	"s3_headers\x18\xd9\x04 \x03(\v2\x1c.varve.v1.Put.S3HeadersEntryR\ts3Headers\x12\x19\n" +
+	"\aappends\x18\xa5\x01 \x01(\bR\aappends\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a<\n" +
@@ -10871,14 +10892,15 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a<\n" +
 	"\x0eS3HeadersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"i\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x8d\x01\n" +
 	"\x05Block\x12\x16\n" +
 	"\x06sha256\x18\x01 \x01(\tR\x06sha256\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x1e\n" +
 	"\n" +
 	"protection\x18\x03 \x01(\tR\n" +
 	"protection\x12\x14\n" +
-	"\x05nodes\x18\x04 \x03(\tR\x05nodes\"\xe7\x01\n" +
+	"\x05nodes\x18\x04 \x03(\tR\x05nodes\x12\"\n" +
+	"\fslice_hashes\x18\xa6\x01 \x01(\fR\vsliceHashes\"\xe7\x01\n" +
 	"\vListRequest\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x10\n" +
 	"\x03ref\x18\x02 \x01(\tR\x03ref\x12\x16\n" +

@@ -1599,6 +1599,7 @@ func (m *Put) CloneVT() *Put {
 	}
 	r := new(Put)
 	r.ContentType = m.ContentType
+	r.Appends = m.Appends
 	if rhs := m.Metadata; rhs != nil {
 		tmpContainer := make(map[string]string, len(rhs))
 		for k, v := range rhs {
@@ -1931,6 +1932,11 @@ func (m *Block) CloneVT() *Block {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
 		r.Nodes = tmpContainer
+	}
+	if rhs := m.SliceHashes; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.SliceHashes = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -7855,6 +7861,18 @@ func (m *Put) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xca
 		}
 	}
+	if m.Appends {
+		i--
+		if m.Appends {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.Size != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Size))
 		i--
@@ -8661,6 +8679,15 @@ func (m *Block) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.SliceHashes) > 0 {
+		i -= len(m.SliceHashes)
+		copy(dAtA[i:], m.SliceHashes)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SliceHashes)))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xb2
 	}
 	if len(m.Nodes) > 0 {
 		for iNdEx := len(m.Nodes) - 1; iNdEx >= 0; iNdEx-- {
@@ -14647,6 +14674,9 @@ func (m *Put) SizeVT() (n int) {
 	if m.Size != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.Size))
 	}
+	if m.Appends {
+		n += 3
+	}
 	if len(m.S3Headers) > 0 {
 		for k, v := range m.S3Headers {
 			_ = k
@@ -14991,6 +15021,10 @@ func (m *Block) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	l = len(m.SliceHashes)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -27201,6 +27235,26 @@ func (m *Put) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Size = &v
+		case 165:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Appends", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Appends = bool(v != 0)
 		case 601:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field S3Headers", wireType)
@@ -29444,6 +29498,40 @@ func (m *Block) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Nodes = append(m.Nodes, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 166:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SliceHashes", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SliceHashes = append(m.SliceHashes[:0], dAtA[iNdEx:postIndex]...)
+			if m.SliceHashes == nil {
+				m.SliceHashes = []byte{}
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
