@@ -1,4 +1,4 @@
-"""Times reads of a large file through Varve's fsspec, its client and s3fs, from the cluster in VARVE_CONFIG. Every byte is compared.
+"""Times reads of a large file through Varve's fsspec, its client and s3fs, from the cluster in VARVE_CONFIG.
 
 `bin/beside -systems varve=bin/varve -rounds 1 -round-trip 20ms python lab/bench/reads.py` gives it a cluster that is far away.
 """
@@ -63,7 +63,9 @@ def main() -> None:
         for _ in range(ROUNDS):
             for name, runs in rates.items():
                 runs.append(work(readers[name], path, data))
-        print(work.__name__, *(f"| {name} " + "; ".join(f"{rate:.0f}" for rate in runs) for name, runs in rates.items()), flush=True)
+        print(
+            work.__name__, *(f"| {name} " + "; ".join(f"{rate:.0f}" for rate in runs) for name, runs in rates.items()), flush=True
+        )
 
 
 if __name__ == "__main__":
