@@ -26,9 +26,14 @@ func (n *Namespaces) Ask(ctx context.Context, ns *clusterpb.Namespace, query *pb
 
 // askResolved goes on with the query's first attempt, if that has been sent.
 func (n *Namespaces) askResolved(ctx context.Context, ns *clusterpb.Namespace, query *pb.Query, sent *route.SentQuery) (answer *pb.Answer, err error) {
-	fixed := func(ref string) bool { return !names.IsMoving(ref) && !names.IsTransaction(ref) }
+	if sent == nil {
+		answer = n.askVouchers(ctx, ns, query)
+	}
+	if answer != nil {
+		return answer, nil
+	}
 	for poll := NewPoll(true); ; sent = nil {
-		if fixed(query.Ref) && (query.GetDiff() == nil || fixed(query.GetDiff().FromRef)) {
+		if isFixed(query.Ref) && (query.GetDiff() == nil || isFixed(query.GetDiff().FromRef)) {
 			answer, err = n.askFixed(ctx, ns, query, sent)
 		} else {
 			answer, err = n.askLeader(ctx, ns, query, sent)

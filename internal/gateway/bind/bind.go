@@ -3,7 +3,7 @@
 //
 // A name can be given again, and this node's map may be old. So only the root may say that there is no such namespace, and
 // work that began in one namespace never goes on in its successor (same.go, rest.go). A query is fresh, unless it names
-// a fixed version and the namespace has no leader (fixed.go).
+// a fixed version, which replicas can vouch for (vouched.go), and serve without a leader (fixed.go).
 package bind
 
 import (
@@ -30,8 +30,9 @@ type Namespaces struct {
 	// holdLife is how long a transaction of the gateway's own outlives it.
 	holdLife time.Duration
 	// outages has an outage for the ID of each namespace that was last found without a leader.
-	outages sync.Map
-	shared  sharedQueries
+	outages  sync.Map
+	shared   sharedQueries
+	branches knownBranches
 }
 
 // New finds namespaces by a node's map, and has `count` count their requests. What it holds outlives the node by holdLife.

@@ -73,7 +73,7 @@ func (n *Namespaces) Locate(ctx context.Context, ns *clusterpb.Namespace, ref st
 		return nil, false, err
 	}
 	for {
-		t := topic{namespace: ns, ref: ref, piggybacks: !n.hadOutage(ns)}
+		t := topic{namespace: ns, ref: ref, piggybacks: !n.hadOutage(ns) && !n.seemsFixed(ns, ref)}
 		q, place, err := n.shared.ask(ctx, t, file, func(ctx context.Context, q *sharedQuery) {
 			if q.held != nil {
 				q.answer, q.err = n.askResolved(ctx, ns, &q.held.query, &q.held.sent)

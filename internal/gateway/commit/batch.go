@@ -232,3 +232,10 @@ func (b *batcher) busy() bool {
 	defer b.mu.Unlock()
 	return time.Since(b.sent[b.oldest]) < 2*time.Duration(len(b.sent))*max(b.beatLength(), b.usual)
 }
+
+// atEase reports whether nothing is so short that a message should be saved at the price of a round trip.
+func (b *batcher) atEase() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.beatLength() < b.usual
+}

@@ -180,7 +180,11 @@ func (p *Publish) confirm(r *request, asked *pb.ListReferences, now bool) (unrea
 // confirmFew confirms nothing if the references are many. It also returns their first page.
 func (p *Publish) confirmFew(asked *pb.ListReferences) (page *pb.References, many bool, err error) {
 	var verification packs.Verification
-	page, p.unconfirmed, many, err = p.pl.asker.Into(&verification).Few(p.ctx, p.ns, asked)
+	asker := p.pl.asker.Into(&verification)
+	if p.pl.batches.atEase() {
+		asker = asker.Ahead()
+	}
+	page, p.unconfirmed, many, err = asker.Few(p.ctx, p.ns, asked)
 	if err == nil && !many {
 		p.verifiedRefs.add(asked, verification.Heard())
 	}

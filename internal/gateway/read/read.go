@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidewater-imaging/varve/internal/base/admission"
@@ -44,11 +45,12 @@ type Reader struct {
 	limits     *admit.Limits
 	records    *admit.Records
 	cache      *caches
+	glimpses   *semaphore.Weighted
 }
 
 // New returns a gateway's reader.
 func New(namespaces *bind.Namespaces, meta *route.Client, stores *packs.Packs, limits *admit.Limits, records *admit.Records) *Reader {
-	return &Reader{namespaces: namespaces, meta: meta, packs: stores, limits: limits, records: records, cache: newCaches(limits)}
+	return &Reader{namespaces: namespaces, meta: meta, packs: stores, limits: limits, records: records, cache: newCaches(limits), glimpses: semaphore.NewWeighted(maxGlimpses)}
 }
 
 // Address is a range of a file.
@@ -85,6 +87,9 @@ type Download struct {
 	// unhold lets go of what keeps the file from being collected.
 	unhold func()
 	failed bool
+	// sends is set if its bytes are wanted, and glimpse if they may have been fetched ahead of its answer.
+	sends   bool
+	glimpse *glimpse
 }
 
 // Peek finds a file, for a caller that will not read it.
@@ -105,6 +110,7 @@ func (rd *Reader) begin(ctx context.Context, a Address) (*Download, error) {
 }
 
 func (d *Download) findToSend(ctx context.Context) error {
+	d.sends = true
 	busy := d.rd.cache.enter()
 	defer d.rd.cache.leave()
 	if busy && d.address.Etag == "" {
@@ -122,6 +128,9 @@ func (d *Download) find(ctx context.Context, ref string, known *cached) error {
 	}
 	if known != nil {
 		file.KnownVersion = known.found.File.Version
+	}
+	if d.sends && d.first == nil && d.glimpse == nil {
+		d.startGlimpse(ctx, file)
 	}
 	found, branch, err := d.locate(ctx, ref, file)
 	if a.written != 0 && hasExpired(err) {
@@ -156,6 +165,9 @@ func (rd *Reader) Open(ctx context.Context, a Address) (*Download, error) {
 	d, err := rd.begin(ctx, a)
 	if err == nil {
 		err = d.findToSend(ctx)
+	}
+	if err != nil && d != nil {
+		d.glimpse.end()
 	}
 	if err != nil || d.whole != nil {
 		return d, err
@@ -212,7 +224,10 @@ func (d *Download) takeRoomForAll() bool {
 }
 
 // Close ends the download's hold, if it has one.
-func (d *Download) Close() { d.unhold() }
+func (d *Download) Close() {
+	d.glimpse.end()
+	d.unhold()
+}
 
 func locate(ref, path, etag string, r Range) *pb.Query {
 	return &pb.Query{Ref: ref, Op: &pb.Query_Locate{Locate: &pb.Locate{Path: path, Etag: etag, Offset: r.Offset, Length: r.Length, FromEnd: r.FromEnd}}}
@@ -296,7 +311,10 @@ func (d *Download) eachPiece(ctx context.Context, visit func(piece) error) error
 // it up again, freshly (rule 6). If the block still lies there, a pack that it lay in before may have it too.
 func (d *Download) read(ctx context.Context, p piece, data []byte) error {
 	began := time.Now()
-	err := d.rd.packs.Read(ctx, d.ns.Id, p.place, p.offset, data)
+	var err error
+	if !d.takeGlimpse(p, data) {
+		err = d.rd.packs.Read(ctx, d.ns.Id, p.place, p.offset, data)
+	}
 	d.rd.records.Stages.Note(stages.ReadFetch, time.Since(began))
 	if err == nil || ctx.Err() != nil {
 		return err

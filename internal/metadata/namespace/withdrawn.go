@@ -31,6 +31,10 @@ func (q query) withdrawn(asked *pb.Query) bool {
 
 // MayWithdraw reports whether an entry may delete the namespace, or remove a snapshot that a query reads.
 func MayWithdraw(entry []byte, asked *pb.Query) bool {
+	var head pb.Entry
+	if head.UnmarshalVT(entry) == nil && hasField(head.Command, batchField) {
+		return false // Every read of a snapshot asks this of the entries under way, and nearly all are batches of commits.
+	}
 	d := decode(entry)
 	if removal := d.command.GetDeleteSnapshot(); removal != nil {
 		return slices.Contains(snapshotsOf(asked), removal.Name)

@@ -29,6 +29,8 @@ type Client struct {
 	maps    *cluster.Cache
 	leaders sync.Map // group → consensus.ReplicaID, as last heard
 	grants  grants
+	// restingVouchers has, by node, the time until which it is not asked to vouch.
+	restingVouchers sync.Map
 	// refreshing is set while the root is asked for its map on behalf of searches that have strayed.
 	refreshing atomic.Bool
 }

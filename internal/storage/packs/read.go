@@ -65,6 +65,27 @@ func (p *Packs) Read(ctx context.Context, namespace uint64, place *blockpb.Place
 	return r.readAgain(ctx, place, offset, into)
 }
 
+// ReadUnconfirmed is Read from a place that may never have been the block's, and reports whether it has the bytes. It blames no shard, but
+// returns those that were missing or corrupt, for Blame if the place is confirmed.
+func (p *Packs) ReadUnconfirmed(ctx context.Context, namespace uint64, place *blockpb.Place, offset int, into []byte) (read bool, missed []*blockpb.Shard) {
+	if checkPlace(place, offset, len(into)) != nil {
+		return false, nil
+	}
+	r := p.newReader(namespace, place.Pack)
+	r.preferOwn()
+	r.unconfirmed = true
+	read = r.read(ctx, int(place.Offset)+offset, into) == nil && passes(place, offset, into)
+	return read, r.missed
+}
+
+func (r *reader) blame(shard int) {
+	if r.unconfirmed {
+		r.missed = append(r.missed, r.pack.Shards[shard])
+	} else {
+		r.Blame(r.namespace, r.pack, r.pack.Shards[shard])
+	}
+}
+
 // readAgain follows a read without checksums that failed its hash. It begins with the same shards, but may go round any that is
 // slow. So their stores are asked to check them as well.
 func (r *reader) readAgain(ctx context.Context, place *blockpb.Place, offset int, into []byte) error {
@@ -125,6 +146,9 @@ type reader struct {
 	data, width int
 	first       int  // among equals, shards are asked from this one on, which spreads the load
 	bare        bool // it fetches no checksums
+	// One whose place is unconfirmed reports nothing, and only notes the shards that it has missed.
+	unconfirmed bool
+	missed      []*blockpb.Shard
 
 	shunned  shardSet // never asked
 	troubled shardSet

@@ -201,7 +201,7 @@ func (w *window) record(ctx context.Context, a arrival) {
 		w.failed, w.lastErr = w.failed|shard, err
 		if errs.Is(err, errs.NotFound) || errs.Is(err, errs.Damaged) {
 			w.gone |= shard
-			w.Blame(w.namespace, w.pack, w.pack.Shards[f.shard])
+			w.blame(f.shard)
 		}
 		return
 	}

@@ -37,6 +37,7 @@ type Asker struct {
 	// patient asks the log again, for as long as its context lasts.
 	patient      bool
 	awaits       bool
+	ahead        bool
 	silence      time.Duration
 	verification *packs.Verification
 }
@@ -74,8 +75,8 @@ func (a Asker) ForAtMost(silence time.Duration) Asker {
 // It also returns the page that the stores were asked about, which says how new that was.
 func (a Asker) Few(ctx context.Context, ns *clusterpb.Namespace, asked *pb.ListReferences) (page *pb.References, unconfirmed *errs.Error, many bool, err error) {
 	w := &walk{Asker: a, ns: ns, byRanges: true, choose: func(page *pb.References) int {
-		n, bytes := firstFew(page.Packs)
-		many = page.More || len(page.Jobs) > 0 || n < len(page.Packs)
+		_, bytes := firstFew(page.Packs)
+		many = areMany(page)
 		if many {
 			page.Packs = nil
 		}
@@ -153,6 +154,11 @@ func (a Asker) Readable(ctx context.Context, ns *clusterpb.Namespace, held []*bl
 
 func unreadable(s packs.Standing) bool { return !s.Readable() }
 
+func areMany(page *pb.References) bool {
+	few, _ := firstFew(page.Packs)
+	return page.More || len(page.Jobs) > 0 || few < len(page.Packs)
+}
+
 func firstFew(all []*blockpb.Pack) (n, bytes int) {
 	for ; n < min(len(all), fewPacks) && bytes+int(all[n].Size) <= FewBytes; n++ {
 		bytes += int(all[n].Size)
@@ -207,6 +213,10 @@ func (w *walk) all(ctx context.Context, asked *pb.ListReferences) (*errs.Error, 
 // page tells the log of the shards that stores lack, which has them rebuilt, and then looks again: they may only have
 // been collected, after their blocks had moved.
 func (w *walk) page(ctx context.Context, asked *pb.ListReferences) (*pb.References, *errs.Error, error) {
+	var early *glimpse
+	if w.ahead && w.byRanges {
+		early = w.startGlimpse(asked)
+	}
 	for look := 1; ; look++ {
 		answer, _, err := w.Meta.Query(ctx, w.ns, &pb.Query{Op: &pb.Query_ListReferences{ListReferences: asked}})
 		if err != nil {
@@ -219,6 +229,9 @@ func (w *walk) page(ctx context.Context, asked *pb.ListReferences) (*pb.Referenc
 		}
 		w.dropRead(page)
 		readBytes := w.choose(page)
+		if look == 1 && early.confirms(page, w.verification) {
+			return page, nil, nil
+		}
 		if w.byRanges && w.Packs.RangesReadInto(w.verification, w.ns.Id, page.Packs, page.Ranges, page.Paths) {
 			return page, nil, nil
 		}

@@ -1,0 +1,172 @@
+package route
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/recycle"
+	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
+	"github.com/tidewater-imaging/varve/proto/clusterpb"
+	"github.com/tidewater-imaging/varve/proto/metapb"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+)
+
+// What a snapshot or a numbered version holds never changes, so its files are found in one round trip, with no leader's round and no
+// notary. A majority of the voters answer from their own rows, and each vouches that its log has no removal which those lack
+// (consensus.Host.Vouch). One of any majority has every committed entry, so a removed snapshot is never found.
+//
+// But replicas that lag would agree that a new version is absent, and a reader may take a missing chunk for zeros. So only answers
+// that have the version count, and everything else is left to the leader. model/vouch.pml checks this.
+
+const (
+	// vouchTimeout is how long the first voter has. The others have lateVoucher more, and twice what that one took.
+	vouchTimeout, lateVoucher = 200 * time.Millisecond, 15 * time.Millisecond
+	// A node that was late, or would not vouch, is not asked again for this long. Its share of reads would else all wait for it.
+	voucherRest = time.Second
+)
+
+// QueryVouched finds files at a ref that names a snapshot or a numbered version. It returns nil unless a majority has found the same,
+// which proves nothing: the leader must then be asked. It also says if that is because the ref names a branch.
+func (c *Client) QueryVouched(ctx context.Context, ns *clusterpb.Namespace, query *pb.Query) (found *pb.Answer, branch bool) {
+	vouchers := c.chooseVouchers(ns.Id)
+	if len(vouchers) == 0 {
+		return nil, false
+	}
+	began, answers := time.Now(), c.askToVouch(ns.Id, vouchers, query)
+	late := time.NewTimer(vouchTimeout)
+	defer late.Stop()
+	given := make([]*pb.Answer, len(vouchers))
+	for heard := range vouchers {
+		select {
+		case a := <-answers:
+			given[a.place] = a.answer
+			if len(a.answer.GetVouchedAmong()) == 0 && !a.answer.GetWithdrawn() {
+				c.restVoucher(vouchers[a.place])
+			}
+			if !hasVersion(a.answer, query) {
+				return nil, a.answer.GetBranch()
+			}
+			if heard == 0 {
+				late.Reset(lateVoucher + 2*time.Since(began))
+			}
+		case <-late.C:
+			for i, answer := range given {
+				if answer == nil {
+					c.restVoucher(vouchers[i])
+				}
+			}
+			return nil, false
+		case <-ctx.Done():
+			return nil, false
+		}
+	}
+	if !vouchAlike(vouchers, given) {
+		return nil, false
+	}
+	return given[0], false
+}
+
+// chooseVouchers returns just a majority, or nil. The leader is the first: it knows best where blocks lie, and which versions have expired.
+func (c *Client) chooseVouchers(group uint64) []consensus.ReplicaID {
+	leader, voters := c.Leader(group), c.maps.Map().Leaders(group)
+	if !slices.Contains(voters, uint64(leader)) || !c.mayVouch(leader) {
+		return nil
+	}
+	chosen := append(make([]consensus.ReplicaID, 0, len(voters)), leader)
+	// A gateway keeps to one follower, so that its questions share their messages. Gateways differ in which.
+	for i := range voters {
+		voter := consensus.ReplicaID(voters[(i+int(c.net.Self().Node))%len(voters)])
+		if !quorum.IsMajority(len(chosen), len(voters)) && voter != leader && c.mayVouch(voter) {
+			chosen = append(chosen, voter)
+		}
+	}
+	if !quorum.IsMajority(len(chosen), len(voters)) {
+		return nil
+	}
+	return chosen
+}
+
+func (c *Client) mayVouch(voter consensus.ReplicaID) bool {
+	node := voter.Peer().Node
+	until, rested := c.restingVouchers.Load(node)
+	return !c.net.Suspect(node) && (!rested || time.Now().After(until.(time.Time)))
+}
+
+func (c *Client) restVoucher(voter consensus.ReplicaID) {
+	c.restingVouchers.Store(voter.Peer().Node, time.Now().Add(voucherRest))
+}
+
+// voucherAnswer is that of the voucher at a place in their list, and nil if it has given none.
+type voucherAnswer struct {
+	place  int
+	answer *pb.Answer
+}
+
+func (c *Client) askToVouch(group uint64, vouchers []consensus.ReplicaID, query *pb.Query) <-chan voucherAnswer {
+	request := &metapb.Request{Group: group, Body: EncodeBorrowing(query), ThisReplica: true, Vouch: true}
+	defer recycle.Put(request.Body)
+	answers := make(chan voucherAnswer, len(vouchers))
+	for place, voter := range vouchers {
+		c.net.Go(voter.Peer(), transport.Calls, KindQuery, request, AttemptTimeout, func(data []byte, err error) {
+			answers <- voucherAnswer{place, ownAnswerIn(data, err)}
+		})
+	}
+	return answers
+}
+
+// ownAnswerIn reads the reply to a query of one replica's own rows. It is nil if there is no answer in it.
+func ownAnswerIn(data []byte, err error) *pb.Answer {
+	if err != nil {
+		return nil
+	}
+	defer recycle.Put(data)
+	reply, answer := &metapb.Reply{}, &pb.Answer{}
+	if reply.UnmarshalVTUnsafe(data) != nil || reply.Elsewhere || answer.UnmarshalVT(reply.Body) != nil {
+		return nil
+	}
+	return answer
+}
+
+// hasVersion reports whether a replica has the version, and says of each file either where it is or that the version lacks it.
+func hasVersion(answer *pb.Answer, query *pb.Query) bool {
+	if answer == nil || answer.Error != nil || answer.Branch || answer.Disputed || !FitsQuery(answer, query) {
+		return false
+	}
+	return !slices.ContainsFunc(answer.Many, func(file *pb.Located) bool { return file.Error != nil && file.Error.Code != errs.NotFound })
+}
+
+// vouchAlike reports whether the vouchers are a majority of the voters that they all name, and have found the same.
+func vouchAlike(vouchers []consensus.ReplicaID, answers []*pb.Answer) bool {
+	voters := answers[0].VouchedAmong
+	slices.Sort(voters)
+	for i, answer := range answers {
+		slices.Sort(answer.VouchedAmong)
+		if !slices.Equal(answer.VouchedAmong, voters) || !slices.Contains(voters, uint64(vouchers[i])) {
+			return false
+		}
+		if i > 0 && sumOfFixed(answer) != sumOfFixed(answers[0]) {
+			return false
+		}
+	}
+	return quorum.IsMajority(len(vouchers), len(voters))
+}
+
+// Glimpse returns what the rows of a namespace's last known leader say, in one round trip, or nil. Nothing has confirmed that, so it
+// is only a guess at what Query will answer: the stores may be read on it meanwhile, and nothing may be concluded.
+func (c *Client) Glimpse(ns *clusterpb.Namespace, query *pb.Query) *pb.Answer {
+	leader := c.Leader(ns.Id)
+	if leader == 0 || c.net.Suspect(leader.Peer().Node) {
+		return nil
+	}
+	request, answers := &metapb.Request{Group: ns.Id, Body: Encode(query), ThisReplica: true}, make(chan *pb.Answer, 1)
+	c.net.Go(leader.Peer(), transport.Calls, KindQuery, request, AttemptTimeout, func(data []byte, err error) { answers <- ownAnswerIn(data, err) })
+	answer := <-answers
+	if answer == nil || answer.Error != nil || !FitsQuery(answer, query) {
+		return nil
+	}
+	return answer
+}
