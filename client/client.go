@@ -15,7 +15,6 @@ package client
 
 import (
 	"cmp"
-	"context"
 	"encoding/json"
 	"net"
 	"net/http"
@@ -144,7 +143,7 @@ func New(config Config) (*Client, error) {
 	}
 	c.cluster.RoundTripper = config.WithKey(c.transport)
 	c.transport = &c.cluster
-	gateways.probe = func(url string) bool { return c.probe(context.Background(), url, config.SilenceTimeout) }
+	gateways.probe = c.isReady
 	return c, nil
 }
 

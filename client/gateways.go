@@ -29,7 +29,7 @@ type gateways struct {
 	mayAdd bool
 	// salt sets this client apart from others that have the same choice.
 	salt uint64
-	// probe, if set, reports whether a gateway shows a sign of life.
+	// probe, if set, reports whether a gateway is worth going back to.
 	probe func(url string) bool
 	// inFlight counts the brief attempts under way.
 	inFlight atomic.Int64
@@ -39,9 +39,10 @@ type gateways struct {
 	hashes  []uint64
 	avoided exceptions[avoidance]
 	// late is the last avoidance for lateness, which outlives the gateway's next answer.
-	late  avoidance
-	lags  exceptions[*lag]
-	homes byNamespace[home]
+	late        avoidance
+	lateGateway int
+	lags        exceptions[*lag]
+	homes       byNamespace[home]
 	// scouting is set while a gateway that is not listed is being probed.
 	scouting bool
 }
@@ -148,7 +149,8 @@ func (g *gateways) avoidAs(i int, mute bool) {
 }
 
 // avoidLate is for a gateway that another has overtaken. A probe ends it, so a paused one gets no more requests.
-func (g *gateways) avoidLate(i int) {
+// One that said it was waiting answers probes whatever its trouble, so if that happens twice in a row it is avoided as if it had failed.
+func (g *gateways) avoidLate(i int, waiting bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	now, span := time.Now(), minAvoidLate
@@ -157,7 +159,11 @@ func (g *gateways) avoidLate(i int) {
 	}
 	if now.Sub(g.late.until) < g.late.span+time.Second {
 		span = min(2*g.late.span, maxAvoid)
+		if waiting && i == g.lateGateway {
+			span = max(span, minAvoid)
+		}
 	}
+	g.lateGateway = i
 	g.late = avoidance{until: now.Add(span + rand.N(span/2)), span: span, mute: true}
 	g.avoided.set(i, g.late)
 }

@@ -129,7 +129,7 @@ func (h *hedges[T]) blame(c *Client, first *watchdog, delay time.Duration) {
 		}
 		return
 	case len(before) == 0:
-		c.gateways.avoidLate(late)
+		c.gateways.avoidLate(late, first.processing.Load())
 	default:
 		c.gateways.avoidAs(late, true)
 		for _, one := range before {

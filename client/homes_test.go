@@ -35,6 +35,9 @@ type site struct {
 	asked  map[string]int
 	probed map[string]int
 	bodies [][]byte
+	// cutOff answers probes at once, and says that it is not ready if unready is set.
+	cutOff  string
+	unready bool
 }
 
 func newSite(named string) *site {
@@ -57,6 +60,12 @@ func (s *site) RoundTrip(r *http.Request) (*http.Response, error) {
 	}
 	if s.processing && r.Header.Get("Prefer") == varvepb.PreferProcessing {
 		_ = httptrace.ContextClientTrace(r.Context()).Got1xxResponse(http.StatusProcessing, textproto.MIMEHeader(w.Header()))
+	}
+	if r.Method == http.MethodHead && host == s.cutOff {
+		delay = 0
+		if s.unready && r.URL.Path == "/readyz" {
+			refusal = &Error{Code: Unavailable}
+		}
 	}
 	if r.Method == http.MethodHead {
 		s.probed[host]++
@@ -199,6 +208,25 @@ func TestWorkGoesRoundAPausedOrSlowGatewayInTensOfMillisecondsUnderOneID(t *test
 			s.publish(t, writer, 2)
 			if asked, _ := s.publish(t, writer, 3); only(t, asked) != "g1:1" {
 				t.Fatalf("it is back, and %v are asked", asked)
+			}
+		})
+	}
+}
+
+func TestJobsDoNotKeepGoingBackToAGatewayThatIsCutOffFromItsCluster(t *testing.T) {
+	for unready, tries := range map[bool]int{true: 1, false: 3} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newSite("g1:1 +g5:1")
+			c := s.client(t, Config{})
+			s.change(func() { s.delays["g1:1"], s.processing, s.cutOff, s.unready = time.Hour, true, "g1:1", unready })
+			if asked, _ := s.publish(t, c, 1000); asked["g1:1"] > tries {
+				t.Errorf("with unready %v it asked %v", unready, asked)
+			}
+			s.change(func() { clear(s.delays); s.unready = false })
+			time.Sleep(2 * maxAvoid)
+			s.publish(t, c, 3)
+			if asked, _ := s.publish(t, c, 3); only(t, asked) != "g1:1" {
+				t.Errorf("it is back, and %v are asked", asked)
 			}
 		})
 	}

@@ -225,13 +225,25 @@ func (w *watchdog) check() {
 
 // probe reports whether the gateway answers anything at all.
 func (c *Client) probe(ctx context.Context, gateway string, timeout time.Duration) bool {
+	return c.headStatus(ctx, gateway, "/v1/", timeout) != 0
+}
+
+// isReady is for a gateway that is avoided. One that is cut off from its cluster is alive, and would hold up each job that went back to it.
+func (c *Client) isReady(gateway string) bool {
+	status := c.headStatus(context.Background(), gateway, "/readyz", c.config.SilenceTimeout)
+	return status != 0 && status != http.StatusServiceUnavailable
+}
+
+// headStatus is 0 if there is no answer.
+func (c *Client) headStatus(ctx context.Context, gateway, path string, timeout time.Duration) int {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	a, err := c.unarmed(ctx, route{url: gateway}).send(&message{method: http.MethodHead, path: "/v1/"})
-	if err == nil {
-		a.close()
+	a, err := c.unarmed(ctx, route{url: gateway}).send(&message{method: http.MethodHead, path: path})
+	if err != nil {
+		return 0
 	}
-	return err == nil
+	defer a.close()
+	return a.code
 }
 
 // lost describes an exchange that ended without an answer.
