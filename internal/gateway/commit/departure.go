@@ -11,8 +11,8 @@ import (
 	"github.com/tidewater-imaging/varve/internal/storage/packs"
 )
 
-// companyTimeout is how long an entry whose packs are stored waits for the rest of its batch, to share its messages and syncs.
-const companyTimeout = 20 * time.Millisecond
+// An entry whose packs are stored waits a beat for the rest of its batch, to share its messages and syncs, but within these bounds.
+const leastCompanyWait, longestCompanyWait = 2 * time.Millisecond, 20 * time.Millisecond
 
 // departure is a batch on its way from the stores to the logs. Its entries leave together, unless some wait for a store: those
 // hold up no others, whose receipts would grow old meanwhile.
@@ -63,12 +63,18 @@ func (d *departure) consider() {
 	case d.apart || stored == len(d.entries):
 		d.leave()
 	case d.timeout == nil:
-		d.timeout = time.AfterFunc(companyTimeout, func() {
+		d.timeout = time.AfterFunc(d.companyWait(), func() {
 			d.gate.Lock()
 			defer d.gate.Unlock()
 			d.leave()
 		})
 	}
+}
+
+func (b *batcher) companyWait() time.Duration {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return min(max(b.beatLength(), leastCompanyWait), longestCompanyWait)
 }
 
 // leave proposes the entries whose packs are stored.

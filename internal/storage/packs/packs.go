@@ -45,6 +45,7 @@ type Packs struct {
 	unhurried bool
 	laggards  laggards
 	traffic   traffic
+	haste     haste
 	stays     stays
 	readPace  pace
 	faults    faults

@@ -28,6 +28,8 @@ const (
 	lagFactor          = 3
 	fairBytesPerSecond = 64 << 20
 	timeoutPerLag      = 4
+	// A busy writer with cores to spare waits less for a small shard, while few of its writes have needed a substitute.
+	minHastyLag, hastyLagFactor = 2 * time.Millisecond, 2
 
 	// maxSharedBytes bounds the packs that share their messages.
 	maxSharedBytes = 2 << 20
@@ -260,6 +262,7 @@ func (w *write) conclude(err error) {
 		return
 	}
 	w.noteLaggards()
+	w.haste.note(w.sent-w.packs[0].sent > w.width)
 	receipts, memory := make([]*blockpb.Shard, len(w.packs)*w.width), make([]blockpb.Shard, len(w.packs)*w.width)
 	for i := range receipts {
 		r, won := &memory[i], w.winners[i%w.width].receipt
@@ -427,6 +430,9 @@ func (w *write) record(o outcome) {
 		}
 		fair := least + lagFactor*time.Since(o.send.started) + transferTime(w.shardBytes, fairBytesPerSecond)
 		w.lagAfter = min(w.lagAfter, fair)
+		if least == minSmallLag && w.net.Strain() == 0 && w.haste.allowed() {
+			w.lagAfter = min(w.lagAfter, minHastyLag+hastyLagFactor*time.Since(o.send.started)+transferTime(w.shardBytes, fairBytesPerSecond))
+		}
 	}
 }
 
