@@ -26,9 +26,12 @@ func (n *Namespaces) BranchMeant(ctx context.Context, ns *clusterpb.Namespace, r
 	return lease.GetId(), err
 }
 
+// HasLevel is what this node's map says of the cluster.
+func (n *Namespaces) HasLevel(needed uint32) bool { return n.maps.Map().ClusterLevel() >= needed }
+
 // CheckLevel refuses what a cluster does only from some level on.
 func (n *Namespaces) CheckLevel(needed uint32, what string) error {
-	if n.maps.Map().ClusterLevel() < needed {
+	if !n.HasLevel(needed) {
 		return errs.New(errs.Invalid, "%s needs level %d, which `varve upgrade finish` raises the cluster to", what, needed)
 	}
 	return nil

@@ -9,7 +9,8 @@
 //     (package upload). Bytes that a change only names, as a copy does, are stored already: Commit has the
 //     stores verify them (confirm.go).
 //  3. Batch. A small publish has stored nothing yet. On a busy gateway it waits a few milliseconds, and shares a pack and
-//     a log entry with others of its namespace (batch.go, entry.go). Any other publish, and any second attempt, has an entry to itself.
+//     a log entry with others of its namespace (batch.go, entry.go), as a small write to a transaction or a branch does too. Any other
+//     publish, and any second attempt, has an entry to itself.
 //  4. Propose. The changes, the new packs and the request's ID go to the leader as one command (metadata/route). The leader
 //     admits and stamps it (metadata/host), and each replica applies it (metadata/namespace): first the ID's earlier
 //     outcome, then the idempotency key, the conditions and the gate. If that does not decide the request, remedy
@@ -56,6 +57,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/gateway/admit"
 	"github.com/tidewater-imaging/varve/internal/gateway/bind"
 	"github.com/tidewater-imaging/varve/internal/gateway/upload"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/requests"
 	"github.com/tidewater-imaging/varve/internal/metadata/route"
@@ -335,7 +337,7 @@ func (p *Publish) commitConfirmed(r *request, options *varvepb.CommitOptions, ne
 	}
 	piece.Options, piece.CopiesHead, piece.CopiesWritten = options, p.asked.copiesHead, p.asked.copiesWritten
 	piece.Unconfirmed = cmp.Or(piece.Unconfirmed, p.unresolved)
-	if p.gathered && p.upload == nil {
+	if p.gathered && p.upload == nil && p.to.Transaction == "" {
 		p.triesLeft = maxTriedAgain
 	}
 	result, err := p.send(piece, r)
@@ -378,12 +380,21 @@ func (p *Publish) storeRest(piece *pb.Commit) error {
 
 // Stages 3 and 4: batch and propose.
 
-// small reports whether the publish may share an entry: it is a commit of a few files, none of whose bytes has left yet.
+// small reports whether the publish may share an entry: it has a few files, none of whose bytes has left yet.
 func (p *Publish) small() bool {
-	return p.to.Transaction == "" && p.asked.head == nil && p.unresolved == nil && p.unconfirmed == nil &&
+	return (p.to.Transaction == "" || p.plainWrite()) && p.asked.head == nil && p.unresolved == nil && p.unconfirmed == nil &&
 		len(p.changes) <= maxMemberChanges && p.blocks <= maxMemberChanges &&
 		!slices.ContainsFunc(p.changes, func(c *pb.Change) bool { return c.Change.Recursive }) &&
 		(p.upload == nil || !p.upload.Began() && p.upload.GatheredBytes() <= maxMemberBytes)
+}
+
+// plainWrite reports whether a write to a transaction or a branch only puts and deletes files, under the lease that others share. Before
+// level 3 the log would not count its bytes as staged.
+func (p *Publish) plainWrite() bool {
+	reuses := func(c *pb.Change) bool {
+		return c.Reuse != pb.Reuse_REUSE_HINT || c.Change.GetPut() == nil && c.Change.GetDelete() == nil
+	}
+	return !p.to.Hold && !slices.ContainsFunc(p.changes, reuses) && (p.upload == nil || p.upload.SharesLease()) && p.pl.namespaces.HasLevel(level.Three)
 }
 
 // smallButForItsBlocks reports whether the publish has few bytes, though they have packs of their own. Those leave with the next

@@ -84,3 +84,6 @@ func (u *Upload) NoteNewPath(blocks []*blockpb.Block) {
 		u.newPaths |= 1 << last
 	}
 }
+
+// SharesLease reports whether its packs are named under the lease of the gateway's other small uploads.
+func (u *Upload) SharesLease() bool { return !u.own }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
@@ -40,6 +41,16 @@ func (s step) commitMember(command *pb.Command) *pb.Result {
 		s.tree.SaveHistory()
 	}
 	return s.once(command)
+}
+
+// holdShared counts a batched write's part of the batch's packs as its transaction's staged bytes. Else small writes would go beyond the cap.
+func (s step) holdShared(lease *pb.Lease, commit *pb.Commit) {
+	shared := s.decoded.command.GetBatch().GetPacks()
+	if len(shared) == 0 || lease.Transaction.Branch || s.Header.Level < level.Three {
+		return
+	}
+	lease.BudgetBytes += s.blocks.SharedBytes(commit, shared)
+	s.leases.Retotal(lease.Id)
 }
 
 func readsHistory(c *pb.Change) bool {

@@ -289,6 +289,7 @@ func (s step) addJobs(lease *pb.Lease, jobs []*pb.Job) {
 // hold counts a write's packs as the transaction's staged bytes; a branch's are simply stored. If they came ahead of
 // their changes, the transaction holds their blocks until it ends.
 func (s step) hold(lease *pb.Lease, commit *pb.Commit) {
+	s.holdShared(lease, commit)
 	for _, pack := range commit.Packs {
 		if !lease.Transaction.Branch {
 			lease.BudgetBytes += uint64(pack.Size)
