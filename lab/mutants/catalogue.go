@@ -29,6 +29,8 @@ func catalogue() []mutant {
 		sliceWithoutProof(),    // 6
 		slicesGoEarly(),        // 6
 		readWithoutReadIndex(), // 7
+		absenceFromAFollower(), // 7
+		unconfirmedBytes(),     // 7
 		logAcksBeforeSync(),    // 8
 		voteFromOldDisk(),      // 8
 		passOverUnasked(),      // 8
