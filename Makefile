@@ -62,6 +62,7 @@ test-tools: alerts
 	scripts/need-fsspec.sh
 	scripts/need-rclone.sh
 	scripts/need-chromium.sh
+	scripts/need-geotiff.sh
 
 old-builds:
 	scripts/need-old-builds.sh

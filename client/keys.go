@@ -31,11 +31,21 @@ const (
 type Key struct {
 	Name      string `json:"name"`
 	AccessKey string `json:"access_key"`
-	// SecretKey is told only by CreateKey.
+	// SecretKey is told only by the call that makes it.
 	SecretKey string `json:"secret_key,omitempty"`
 	KeyOptions
 	// Expires is zero for a key that works until it is revoked.
 	Expires time.Time `json:"expires,omitzero"`
+	// URL is a share's link, which is told with its secret. Note is its maker's, and SharedBy the name of that one's key.
+	URL      string `json:"url,omitempty"`
+	Note     string `json:"note,omitempty"`
+	SharedBy string `json:"shared_by,omitempty"`
+	// PreviousSecretUntil is set while the secret before this one still works.
+	PreviousSecretUntil time.Time `json:"previous_secret_until,omitzero"`
+	// Authorities is told with the secret while the cluster's token is being changed. It is what the holder's CAFile must have.
+	Authorities string `json:"authorities,omitempty"`
+	// UnheardBy names the gateways that have not heard of a new secret, and go on taking the previous one.
+	UnheardBy []string `json:"unheard_by,omitempty"`
 }
 
 // KeyOptions say what a key may do.
@@ -124,8 +134,12 @@ func (c *Client) changeKey(ctx context.Context, method string, in request, advic
 
 // ListKeys returns the keys that are not revoked, without their secrets.
 func (c *Client) ListKeys(ctx context.Context) ([]Key, error) {
+	return c.listKeys(ctx, "ListKeys", &varvepb.ListKeysRequest{})
+}
+
+func (c *Client) listKeys(ctx context.Context, method string, in request) ([]Key, error) {
 	var out varvepb.ListKeysResponse
-	if err := c.query(ctx, c.anywhere(), "ListKeys", &varvepb.ListKeysRequest{}, &out); err != nil {
+	if err := c.query(ctx, c.anywhere(), method, in, &out); err != nil {
 		return nil, err
 	}
 	keys := make([]Key, len(out.Keys))
@@ -166,6 +180,7 @@ func decodeKey(in *varvepb.Key) Key {
 		scope := names.Scope{Namespace: grant.Namespace, Snapshot: grant.Snapshot, Folder: grant.Folder}
 		key.Rights[scope.String()] = Right(strings.ToLower(grant.Right.String()))
 	}
-	key.Expires = decodeTime(in.ExpiresUnix * 1000)
+	key.Expires, key.PreviousSecretUntil = decodeTime(in.ExpiresUnix*1000), decodeTime(in.PreviousSecretUntilUnix*1000)
+	key.URL, key.Note, key.SharedBy, key.Authorities, key.UnheardBy = in.Url, in.Note, in.SharedBy, in.Authorities, in.UnheardBy
 	return key
 }

@@ -162,6 +162,12 @@ func (c *Client) runChange(ctx context.Context, in request, attempt func(gateway
 		seen = in.SeenEpoch
 	case *varvepb.SetPublicRequest:
 		seen = in.SeenEpoch
+	case *varvepb.RotateKeyRequest:
+		seen = in.SeenEpoch
+	case *varvepb.PublishSnapshotRequest:
+		seen = in.SeenEpoch
+	case *varvepb.UnpublishSnapshotRequest:
+		seen = in.SeenEpoch
 	}
 	for range maxRaces {
 		var doubted bool

@@ -30,8 +30,13 @@ func (a *app) citeCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if err := writeWhole(ctx, manifest, func(w io.Writer) error { return cited.WriteManifest(w, citedFiles(ctx, c, cited)) }); err != nil {
-				return localError(err)
+			if err := addPublication(ctx, c, cited); err != nil {
+				return err
+			}
+			if cited.Digest == "" || manifest != "" {
+				if err := writeWhole(ctx, manifest, func(w io.Writer) error { return cited.WriteManifest(w, citedFiles(ctx, c, cited)) }); err != nil {
+					return localError(err)
+				}
 			}
 			text := cited.Text()
 			if bibtex {

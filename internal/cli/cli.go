@@ -103,7 +103,7 @@ func (a *app) rootCommand() *cobra.Command {
 		a.rmCommand(), a.cpCommand(), a.mvCommand(), a.verifyCommand(), a.mountCommand())
 	addGroup(root, "Versions:", a.logCommand(), a.diffCommand(), a.rollbackCommand(), a.revertCommand(), a.txnCommand(), a.branchCommand(), a.snapshotCommand())
 	addGroup(root, "Namespaces:", a.nsCommand(), a.mirrorCommand(), a.auditCommand(), a.lostCommand())
-	addGroup(root, "Access:", a.keyCommand(), a.tokenCommand(), a.configCommand())
+	addGroup(root, "Access:", a.keyCommand(), a.shareCommand(), a.publicCommand(), a.tokenCommand(), a.configCommand())
 	addGroup(root, "Clusters:", a.devCommand(), a.serveCommand(), a.initCommand(), a.statusCommand(), a.nodeCommand(), a.rootGroupCommand(), a.upgradeCommand(), a.versionCommand())
 	a.addCompletions(root)
 	return root

@@ -14,6 +14,7 @@ import (
 	"github.com/tidewater-imaging/varve/client"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/trust"
+	"github.com/tidewater-imaging/varve/internal/doors/access"
 )
 
 // clientConfig is the config file, under the environment's key and the flags' endpoints.
@@ -88,7 +89,8 @@ Both follow from the token and the cluster's ID, for which the endpoints are ask
 		if err != nil {
 			return err
 		}
-		authority, err := trust.NewAuthority(token)
+		saved, _ := trust.FindToken(*tokenFile) // It has just been read.
+		ring, err := trust.RingOf(token, saved.Next)
 		if err != nil {
 			return err
 		}
@@ -101,7 +103,11 @@ Both follow from the token and the cluster's ID, for which the endpoints are ask
 			}
 			accessKey = trust.FirstKeyOf(clusterID)
 		}
-		config, certificates := client.Config{ClusterID: clusterID, AccessKey: accessKey, SecretKey: authority.Secret(accessKey)}, authority.PEM()
+		if clusterID == "" {
+			clusterID, _ = askClusterID(command.Context(), token, a.endpoints) // Without the cluster, the config is for any of the token.
+		}
+		secret := access.AskSecret(command.Context(), ring, addressesOf(a.endpoints), clusterID, accessKey)
+		config, certificates := client.Config{ClusterID: clusterID, AccessKey: accessKey, SecretKey: secret}, ring.Oldest().PEM()
 		for _, endpoint := range a.endpoints {
 			if !strings.Contains(endpoint, "://") {
 				endpoint = "https://" + endpoint
@@ -112,7 +118,7 @@ Both follow from the token and the cluster's ID, for which the endpoints are ask
 			certificates = nil
 		} else if clusterID != "" {
 			// It may be handed on without the key, and must then refuse another cluster of the token by itself.
-			if certificates, err = authority.ClusterPEM(clusterID); err != nil {
+			if certificates, err = ring.ClusterPEM(clusterID); err != nil {
 				return err
 			}
 		}

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"os"
 	"slices"
 	"strings"
 	"time"
@@ -16,11 +15,12 @@ import (
 	"github.com/tidewater-imaging/varve/client"
 	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/internal/base/textfile"
+	"github.com/tidewater-imaging/varve/internal/base/trust"
 )
 
 func (a *app) keyCommand() *cobra.Command {
 	return parent("key", "Create, list, change and revoke access keys",
-		a.keyCreateCommand(), a.reading("ls", "List the keys, without their secrets", 0, a.listKeys), a.keySetCommand(),
+		a.keyCreateCommand(), a.reading("ls", "List the keys, without their secrets", 0, a.listKeys), a.keySetCommand(), a.keyRotateCommand(),
 		a.writing("rm NAME", "Revoke a key for good; it is pending until every gateway refuses it", 1, a.revokeKey))
 }
 
@@ -85,8 +85,8 @@ func (a *app) keyCreateCommand() *cobra.Command {
 			if options.Rights, err = rights(); err != nil {
 				return err
 			}
-			if _, err := os.Stat(configFile); err == nil {
-				return invalid("%s exists already", configFile)
+			if err := checkNewConfig(configFile); err != nil {
+				return err
 			}
 			key, err := c.CreateKey(ctx, args[0], options)
 			if err != nil {
@@ -114,15 +114,20 @@ func (a *app) saveKey(file, clusterID string, key *client.Key) {
 	if err == nil && config.CAFile != "" {
 		certificates, err = textfile.Read(config.CAFile)
 	}
-	if config.AccessKey, config.SecretKey = key.AccessKey, key.SecretKey; err == nil {
+	// A config that trusts the cluster's own authority must come to trust the next one too.
+	if key.Authorities != "" && trust.IsAuthority(certificates) {
+		certificates = []byte(key.Authorities)
+	}
+	config.AccessKey, config.SecretKey = key.AccessKey, key.SecretKey
+	if err == nil {
 		err = writeConfig(file, config, certificates)
 	}
 	if err != nil {
-		_, _ = fmt.Fprintf(a.stderr, "the key was created, but has no config, so its secret is shown: %s\n", messageOf(err))
+		_, _ = fmt.Fprintf(a.stderr, "the key has its secret, but no config, so that is shown: %s\n", messageOf(err))
 		a.status = 1
 		return
 	}
-	key.SecretKey = ""
+	key.SecretKey, key.Authorities = "", ""
 }
 
 func (a *app) keySetCommand() *cobra.Command {
@@ -172,6 +177,12 @@ func describeKey(p page, key client.Key) {
 	if key.SecretKey != "" {
 		p.line("secret key\t%s", key.SecretKey)
 	}
+	if key.URL != "" {
+		p.line("link\t%s", key.URL)
+	}
+	if !key.PreviousSecretUntil.IsZero() {
+		p.line("previous secret\tworks until %s", formatTime(key.PreviousSecretUntil))
+	}
 	p.line("rights\t%s", formatRights(key))
 	if !key.Expires.IsZero() {
 		p.line("expires\t%s", formatExpiry(key.Expires))
@@ -194,7 +205,7 @@ func formatRights(key client.Key) string {
 	}
 	var rights []string
 	for _, namespace := range slices.Sorted(maps.Keys(key.Rights)) {
-		rights = append(rights, namespace+":"+string(key.Rights[namespace]))
+		rights = append(rights, printable(namespace)+":"+string(key.Rights[namespace]))
 	}
 	return cmp.Or(strings.Join(rights, " "), "none")
 }

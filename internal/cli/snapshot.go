@@ -14,7 +14,7 @@ func (a *app) snapshotCommand() *cobra.Command {
 		a.writing("create varve://NS[@REF] NAME", "Name a version for ever; the name is never used again", 2, a.createSnapshot),
 		a.reading("ls NS", "List a namespace's snapshots", 1, inNamespace(a.listSnapshots)),
 		a.addYes(a.writing("rm NS NAME", "Delete a snapshot for good; its name stays taken", 2, inNamespace(a.removeSnapshot))),
-		a.citeCommand(),
+		a.citeCommand(), a.publishCommand(), a.unpublishCommand(),
 	)
 }
 

@@ -14,9 +14,9 @@ import (
 )
 
 func (a *app) tokenCommand() *cobra.Command {
-	return &cobra.Command{
+	command := &cobra.Command{
 		Use:   "token FILE",
-		Short: "Make the token of a new cluster",
+		Short: "Make the token of a new cluster, or change that of one that runs",
 		Long: `Write a new random token to FILE, which must not exist. Give a copy to each node, and to nobody else: whoever has it
 can join the cluster and can make any key. It cannot be had back from the cluster, so keep a copy somewhere safe.`,
 		Args: cobra.ExactArgs(1),
@@ -28,6 +28,8 @@ can join the cluster and can make any key. It cannot be had back from the cluste
 			return a.print(map[string]string{"token_file": args[0]}, func(p page) { p.line("wrote %[1]s; start each node with --token-file %[1]s", args[0]) })
 		},
 	}
+	command.AddCommand(a.tokenRotateCommand())
+	return command
 }
 
 func addTokenFlag(command *cobra.Command) *string {
@@ -51,7 +53,11 @@ func addSecurityFlags(command *cobra.Command, config *node.Config, token *trust.
 	// the port may then read, vote and erase (journal, bug-37). Turn it on only for a trial or a measurement, on a closed
 	// network, with data that may be lost.
 	insecure := flags.Bool("insecure", false, "run without a token on an address that is not loopback: whoever reaches the node may do anything")
+	flags.Var(valueFlag("URL", &config.PublicURL, parsePublicURL), "public-url", "the `URL` at which people outside reach the gateways, with which links and citations begin (default: the first gateway's address)")
+	config.PublicRateBytes = defaultPublicRateBytes
+	flags.Var(valueFlag("size", &config.PublicRateBytes, parseSize), "public-rate", "the `SIZE` that a gateway sends each second to all who read published snapshots without a key; 0 for no limit (default 64MiB)")
 	return func() (err error) {
+		config.ReadTokens = tokenReader(*tokenFile, config.Dir)
 		switch *token, err = trust.FindToken(*tokenFile); {
 		case err != nil || token.Text != "":
 			return err

@@ -24,13 +24,16 @@ func greet(ctx context.Context, token trust.Token, endpoints []string) (_ []*mem
 	if err != nil {
 		return nil, err
 	}
-	var addresses []string
+	greeter := membership.NewGreeter(authority.Identity().Dial(nil))
+	standings := greeter.GreetAll(ctx, addressesOf(endpoints), &membershippb.Greeting{})
+	return slices.DeleteFunc(standings, func(s *membershippb.Standing) bool { return s == nil }), greeter.Distrust()
+}
+
+func addressesOf(endpoints []string) (addresses []string) {
 	for _, endpoint := range endpoints {
 		addresses = append(addresses, strings.TrimRight(strings.TrimPrefix(strings.TrimPrefix(endpoint, "https://"), "http://"), "/"))
 	}
-	greeter := membership.NewGreeter(authority.Identity().Dial(nil))
-	standings := greeter.GreetAll(ctx, addresses, &membershippb.Greeting{})
-	return slices.DeleteFunc(standings, func(s *membershippb.Standing) bool { return s == nil }), greeter.Distrust()
+	return addresses
 }
 
 func hasVerbatim(ctx context.Context, saved trust.SavedToken, endpoints []string) bool {
@@ -49,7 +52,8 @@ func tokenAt(ctx context.Context, file string, endpoints []string) (trust.Token,
 
 // runNode runs a node with the token of its directory. One on a new disk starts again if its cluster turns out to have the verbatim one.
 func runNode(ctx context.Context, config node.Config, saved trust.SavedToken) error {
-	if config.Token = saved.In(config.Dir); saved.Verbatim == "" {
+	config.Token, config.NextToken = saved.In(config.Dir), saved.Next
+	if saved.Verbatim == "" {
 		return node.Run(ctx, config)
 	}
 	if config.Token != saved.Verbatim {

@@ -53,6 +53,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	if err := config.secure(); err != nil {
 		return cannotStart(errors.Join(err, config.Listener.Close()))
 	}
+	defer config.followTokens(ctx)()
 	if err := config.confirmFinish(ctx); err != nil {
 		return cannotStart(errors.Join(err, config.Listener.Close()))
 	}

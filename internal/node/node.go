@@ -363,7 +363,10 @@ func (n *node) openParts(identity *membershippb.Identity) (membership.Parts, err
 }
 
 func (n *node) startGuard(parts membership.Parts, fleet *admin.Fleet) *access.Guard {
-	guard := access.New(n.authority, parts.Maps, parts.Meta)
+	guard := access.New(nil, parts.Maps, parts.Meta)
+	guard.FollowTokens(n.ring, n.Dial)
+	guard.BeAt(n.PublicURL)
+	guard.PaceReaders(n.PublicRateBytes)
 	guard.Among(access.Gateways{
 		Ask:       func(ctx context.Context) membership.Hearsay { return membership.AskAround(ctx, parts.Net, parts.Maps) },
 		SavedWord: membership.LoadWord(n.members), SaveWord: func(at time.Time) { membership.SaveWord(n.members, at) },

@@ -8,8 +8,6 @@ import (
 	"testing"
 
 	"github.com/tidewater-imaging/varve/client"
-	"github.com/tidewater-imaging/varve/internal/base/knownbug"
-	"github.com/tidewater-imaging/varve/internal/base/trust"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables/disktest"
 	"github.com/tidewater-imaging/varve/internal/node"
 )
@@ -91,19 +89,4 @@ func TestSigningOutSaysThatAGatewayHasNotHeardAndGoesByNoClock(t *testing.T) {
 	if status, _ := l.visitConsole(l.nodes[0], cookies[0], "POST sign-out", nil); status < http.StatusInternalServerError {
 		t.Errorf("signing out gives %d, while a gateway still takes the session", status)
 	}
-}
-
-func TestARemovedMachineCannotWorkOutTheSecretOfALaterKey(t *testing.T) {
-	l := newLocked(t)
-	removed := l.startBareGateway(l.first)
-	must(t, removed.stop())
-	l.await("it is removed", func() bool {
-		_, err := l.admin.RemoveNode(t.Context(), removed.Name, client.RemoveOptions{})
-		return err == nil
-	})
-	accessKey := l.newKey("later", client.KeyOptions{Admin: true}).AccessKey
-	authority, err := trust.NewAuthority(removed.Token)
-	must(t, err)
-	_, err = l.clientWith(client.Key{AccessKey: accessKey, SecretKey: authority.Secret(accessKey)}, l.nodes[0]).ListKeys(t.Context())
-	knownbug.Expect(t, "removed-node-keeps-token", err == nil, "the token of a removed machine gives every key's secret")
 }

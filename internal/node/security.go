@@ -9,6 +9,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -24,6 +25,13 @@ const authorityFile = "ca.pem"
 type Security struct {
 	// Token is the cluster's secret. Without one there is no TLS and there are no keys: whoever reaches the node may do anything.
 	Token trust.Token
+	// NextToken is set while the token is being changed. ReadTokens, if it is set, says what both are to be now.
+	NextToken  trust.Token
+	ReadTokens func() (token, next trust.Token, err error)
+	// PublicURL is where people outside reach the gateways. Links and citations begin with it.
+	PublicURL string
+	// PublicRateBytes is how much a gateway sends each second to all who read publications without a key. 0 means no limit.
+	PublicRateBytes int64
 	// CertFile and KeyFile hold the certificate that clients are shown. Without them it is one from the cluster's authority,
 	// for the node's addresses and for Hosts.
 	CertFile, KeyFile string
@@ -35,8 +43,10 @@ type Security struct {
 	PlainHTTP bool
 
 	// These are nil without a token.
-	authority *trust.Authority
-	port      *trust.Port
+	ring *trust.Ring
+	port *trust.Port
+	// memberOf is the cluster's ID, once that is known.
+	memberOf *atomic.Pointer[string]
 }
 
 // secure puts TLS on the node's listener and on all that it dials.
@@ -48,23 +58,25 @@ func (c *Config) secure() (err error) {
 		}
 		return nil
 	}
-	if c.authority, err = trust.NewAuthority(c.Token); err != nil {
+	c.ring, err = trust.RingOf(c.Token, c.NextToken)
+	if err != nil {
 		return err
 	}
+	c.memberOf = new(atomic.Pointer[string])
 	var operator *trust.OperatorCertificate
 	if c.CertFile != "" || c.KeyFile != "" {
 		if operator, err = trust.LoadOperatorCertificate(c.CertFile, c.KeyFile, c.Log); err != nil {
 			return err
 		}
 	}
-	identity := c.authority.Identity(c.hosts()...)
+	identity := c.ring.Identity(c.hosts()...)
 	c.port, c.Dial = identity.Port(operator), identity.Dial(c.Dial)
 	if operator != nil {
 		c.Hosts = slices.Concat(c.Hosts, operator.Names())
 	}
 	c.Listener = c.secured(c.Listener)
 	if _, err := c.FS.Stat(path); err != nil {
-		c.writeAuthority(c.authority.PEM())
+		c.writeAuthority(c.ring.Oldest().PEM())
 	}
 	return nil
 }
@@ -75,7 +87,8 @@ func (c *Config) secureAsMember(clusterID string) error {
 		return nil
 	}
 	c.port.Join(clusterID)
-	certificate, err := c.authority.ClusterPEM(clusterID)
+	c.memberOf.Store(&clusterID)
+	certificate, err := c.ring.ClusterPEM(clusterID)
 	if err == nil {
 		c.writeAuthority(certificate)
 	}

@@ -1448,8 +1448,14 @@ type Key struct {
 	LimitedGrants []*varvepb.Grant `protobuf:"bytes,175,rep,name=limited_grants,json=limitedGrants,proto3" json:"limited_grants,omitempty"`
 	// The first second at which it no longer works, or 0. It never changes.
 	ExpiresUnix int64 `protobuf:"varint,176,opt,name=expires_unix,json=expiresUnix,proto3" json:"expires_unix,omitempty"`
-	// Its secret follows from this too.
-	Secret        *Secret `protobuf:"bytes,177,opt,name=secret,proto3" json:"secret,omitempty"`
+	// Its secret follows from this too. That of the anonymous key names the token from which new secrets follow.
+	Secret *Secret `protobuf:"bytes,177,opt,name=secret,proto3" json:"secret,omitempty"`
+	// The secret before it works until this second.
+	PreviousSecret    *Secret `protobuf:"bytes,178,opt,name=previous_secret,json=previousSecret,proto3" json:"previous_secret,omitempty"`
+	PreviousUntilUnix int64   `protobuf:"varint,179,opt,name=previous_until_unix,json=previousUntilUnix,proto3" json:"previous_until_unix,omitempty"`
+	Share             *Share  `protobuf:"bytes,180,opt,name=share,proto3" json:"share,omitempty"`
+	// The record is no caller's key, but a snapshot's publication. Its one grant is everyone's, and it has none once it is withdrawn.
+	Publication   *varvepb.Publication `protobuf:"bytes,181,opt,name=publication,proto3" json:"publication,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1554,10 +1560,40 @@ func (x *Key) GetSecret() *Secret {
 	return nil
 }
 
+func (x *Key) GetPreviousSecret() *Secret {
+	if x != nil {
+		return x.PreviousSecret
+	}
+	return nil
+}
+
+func (x *Key) GetPreviousUntilUnix() int64 {
+	if x != nil {
+		return x.PreviousUntilUnix
+	}
+	return 0
+}
+
+func (x *Key) GetShare() *Share {
+	if x != nil {
+		return x.Share
+	}
+	return nil
+}
+
+func (x *Key) GetPublication() *varvepb.Publication {
+	if x != nil {
+		return x.Publication
+	}
+	return nil
+}
+
 // Secret tells one of a key's secrets from the others that it has had.
 type Secret struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Generation    uint64                 `protobuf:"fixed64,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Generation uint64                 `protobuf:"fixed64,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	// It follows from the token with this ID. If a node holds none such, it follows from that node's oldest.
+	TokenId       string `protobuf:"bytes,2,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1599,6 +1635,75 @@ func (x *Secret) GetGeneration() uint64 {
 	return 0
 }
 
+func (x *Secret) GetTokenId() string {
+	if x != nil {
+		return x.TokenId
+	}
+	return ""
+}
+
+// Share marks a key that a namespace's admin has made. It is revoked once that one's key is no admin there.
+type Share struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Namespace string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	// The maker's access key.
+	Maker         string `protobuf:"bytes,2,opt,name=maker,proto3" json:"maker,omitempty"`
+	Note          string `protobuf:"bytes,3,opt,name=note,proto3" json:"note,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Share) Reset() {
+	*x = Share{}
+	mi := &file_clusterpb_cluster_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Share) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Share) ProtoMessage() {}
+
+func (x *Share) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_cluster_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Share.ProtoReflect.Descriptor instead.
+func (*Share) Descriptor() ([]byte, []int) {
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Share) GetNamespace() string {
+	if x != nil {
+		return x.Namespace
+	}
+	return ""
+}
+
+func (x *Share) GetMaker() string {
+	if x != nil {
+		return x.Maker
+	}
+	return ""
+}
+
+func (x *Share) GetNote() string {
+	if x != nil {
+		return x.Note
+	}
+	return ""
+}
+
 // Delta holds every record of the map that changed after `since`, up to `epoch`.
 type Delta struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -1632,7 +1737,7 @@ type Delta struct {
 
 func (x *Delta) Reset() {
 	*x = Delta{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[15]
+	mi := &file_clusterpb_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1644,7 +1749,7 @@ func (x *Delta) String() string {
 func (*Delta) ProtoMessage() {}
 
 func (x *Delta) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[15]
+	mi := &file_clusterpb_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1657,7 +1762,7 @@ func (x *Delta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delta.ProtoReflect.Descriptor instead.
 func (*Delta) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{15}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Delta) GetClusterId() string {
@@ -1812,7 +1917,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[16]
+	mi := &file_clusterpb_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1824,7 +1929,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[16]
+	mi := &file_clusterpb_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1837,7 +1942,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{16}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Command) GetOp() isCommand_Op {
@@ -2117,7 +2222,7 @@ type Join struct {
 
 func (x *Join) Reset() {
 	*x = Join{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[17]
+	mi := &file_clusterpb_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2129,7 +2234,7 @@ func (x *Join) String() string {
 func (*Join) ProtoMessage() {}
 
 func (x *Join) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[17]
+	mi := &file_clusterpb_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2142,7 +2247,7 @@ func (x *Join) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Join.ProtoReflect.Descriptor instead.
 func (*Join) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{17}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Join) GetNode() *Node {
@@ -2210,7 +2315,7 @@ type UpdateNode struct {
 
 func (x *UpdateNode) Reset() {
 	*x = UpdateNode{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[18]
+	mi := &file_clusterpb_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2222,7 +2327,7 @@ func (x *UpdateNode) String() string {
 func (*UpdateNode) ProtoMessage() {}
 
 func (x *UpdateNode) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[18]
+	mi := &file_clusterpb_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2235,7 +2340,7 @@ func (x *UpdateNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateNode.ProtoReflect.Descriptor instead.
 func (*UpdateNode) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{18}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *UpdateNode) GetId() uint32 {
@@ -2374,7 +2479,7 @@ type RemoveNode struct {
 
 func (x *RemoveNode) Reset() {
 	*x = RemoveNode{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[19]
+	mi := &file_clusterpb_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2386,7 +2491,7 @@ func (x *RemoveNode) String() string {
 func (*RemoveNode) ProtoMessage() {}
 
 func (x *RemoveNode) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[19]
+	mi := &file_clusterpb_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2399,7 +2504,7 @@ func (x *RemoveNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNode.ProtoReflect.Descriptor instead.
 func (*RemoveNode) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{19}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RemoveNode) GetId() uint32 {
@@ -2449,7 +2554,7 @@ type ChangeReplicas struct {
 
 func (x *ChangeReplicas) Reset() {
 	*x = ChangeReplicas{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[20]
+	mi := &file_clusterpb_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2461,7 +2566,7 @@ func (x *ChangeReplicas) String() string {
 func (*ChangeReplicas) ProtoMessage() {}
 
 func (x *ChangeReplicas) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[20]
+	mi := &file_clusterpb_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2474,7 +2579,7 @@ func (x *ChangeReplicas) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeReplicas.ProtoReflect.Descriptor instead.
 func (*ChangeReplicas) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{20}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ChangeReplicas) GetChanges() []*ReplicaChange {
@@ -2513,7 +2618,7 @@ type ReplicaChange struct {
 
 func (x *ReplicaChange) Reset() {
 	*x = ReplicaChange{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[21]
+	mi := &file_clusterpb_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2525,7 +2630,7 @@ func (x *ReplicaChange) String() string {
 func (*ReplicaChange) ProtoMessage() {}
 
 func (x *ReplicaChange) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[21]
+	mi := &file_clusterpb_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2538,7 +2643,7 @@ func (x *ReplicaChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaChange.ProtoReflect.Descriptor instead.
 func (*ReplicaChange) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{21}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ReplicaChange) GetGroup() uint64 {
@@ -2631,7 +2736,7 @@ type CreateNamespace struct {
 
 func (x *CreateNamespace) Reset() {
 	*x = CreateNamespace{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[22]
+	mi := &file_clusterpb_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2643,7 +2748,7 @@ func (x *CreateNamespace) String() string {
 func (*CreateNamespace) ProtoMessage() {}
 
 func (x *CreateNamespace) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[22]
+	mi := &file_clusterpb_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2656,7 +2761,7 @@ func (x *CreateNamespace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateNamespace.ProtoReflect.Descriptor instead.
 func (*CreateNamespace) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{22}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CreateNamespace) GetId() uint64 {
@@ -2756,7 +2861,7 @@ type BindCall struct {
 
 func (x *BindCall) Reset() {
 	*x = BindCall{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[23]
+	mi := &file_clusterpb_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2768,7 +2873,7 @@ func (x *BindCall) String() string {
 func (*BindCall) ProtoMessage() {}
 
 func (x *BindCall) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[23]
+	mi := &file_clusterpb_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2781,7 +2886,7 @@ func (x *BindCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BindCall.ProtoReflect.Descriptor instead.
 func (*BindCall) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{23}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *BindCall) GetCall() []byte {
@@ -2821,7 +2926,7 @@ type BoundCall struct {
 
 func (x *BoundCall) Reset() {
 	*x = BoundCall{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[24]
+	mi := &file_clusterpb_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2833,7 +2938,7 @@ func (x *BoundCall) String() string {
 func (*BoundCall) ProtoMessage() {}
 
 func (x *BoundCall) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[24]
+	mi := &file_clusterpb_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2846,7 +2951,7 @@ func (x *BoundCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BoundCall.ProtoReflect.Descriptor instead.
 func (*BoundCall) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{24}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *BoundCall) GetId() uint64 {
@@ -2893,7 +2998,7 @@ type DeleteNamespace struct {
 
 func (x *DeleteNamespace) Reset() {
 	*x = DeleteNamespace{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[25]
+	mi := &file_clusterpb_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2905,7 +3010,7 @@ func (x *DeleteNamespace) String() string {
 func (*DeleteNamespace) ProtoMessage() {}
 
 func (x *DeleteNamespace) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[25]
+	mi := &file_clusterpb_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2918,7 +3023,7 @@ func (x *DeleteNamespace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteNamespace.ProtoReflect.Descriptor instead.
 func (*DeleteNamespace) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{25}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *DeleteNamespace) GetId() uint64 {
@@ -2971,7 +3076,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[26]
+	mi := &file_clusterpb_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2983,7 +3088,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[26]
+	mi := &file_clusterpb_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2996,7 +3101,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{26}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Result) GetError() *varvepb.Error {
@@ -3040,7 +3145,7 @@ type Eras struct {
 
 func (x *Eras) Reset() {
 	*x = Eras{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[27]
+	mi := &file_clusterpb_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3052,7 +3157,7 @@ func (x *Eras) String() string {
 func (*Eras) ProtoMessage() {}
 
 func (x *Eras) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[27]
+	mi := &file_clusterpb_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3065,7 +3170,7 @@ func (x *Eras) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Eras.ProtoReflect.Descriptor instead.
 func (*Eras) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{27}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Eras) GetHighest() uint32 {
@@ -3093,7 +3198,7 @@ type EndEra struct {
 
 func (x *EndEra) Reset() {
 	*x = EndEra{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[28]
+	mi := &file_clusterpb_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3105,7 +3210,7 @@ func (x *EndEra) String() string {
 func (*EndEra) ProtoMessage() {}
 
 func (x *EndEra) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[28]
+	mi := &file_clusterpb_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3118,7 +3223,7 @@ func (x *EndEra) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndEra.ProtoReflect.Descriptor instead.
 func (*EndEra) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{28}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *EndEra) GetGroup() uint64 {
@@ -3147,7 +3252,7 @@ type ChooseSurvivor struct {
 
 func (x *ChooseSurvivor) Reset() {
 	*x = ChooseSurvivor{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[29]
+	mi := &file_clusterpb_cluster_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3159,7 +3264,7 @@ func (x *ChooseSurvivor) String() string {
 func (*ChooseSurvivor) ProtoMessage() {}
 
 func (x *ChooseSurvivor) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[29]
+	mi := &file_clusterpb_cluster_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3172,7 +3277,7 @@ func (x *ChooseSurvivor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChooseSurvivor.ProtoReflect.Descriptor instead.
 func (*ChooseSurvivor) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{29}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ChooseSurvivor) GetGroup() uint64 {
@@ -3212,7 +3317,7 @@ type BeginEra struct {
 
 func (x *BeginEra) Reset() {
 	*x = BeginEra{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[30]
+	mi := &file_clusterpb_cluster_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3224,7 +3329,7 @@ func (x *BeginEra) String() string {
 func (*BeginEra) ProtoMessage() {}
 
 func (x *BeginEra) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[30]
+	mi := &file_clusterpb_cluster_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3237,7 +3342,7 @@ func (x *BeginEra) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginEra.ProtoReflect.Descriptor instead.
 func (*BeginEra) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{30}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *BeginEra) GetMap() *Delta {
@@ -3281,7 +3386,7 @@ type BackupEnd struct {
 
 func (x *BackupEnd) Reset() {
 	*x = BackupEnd{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[31]
+	mi := &file_clusterpb_cluster_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3293,7 +3398,7 @@ func (x *BackupEnd) String() string {
 func (*BackupEnd) ProtoMessage() {}
 
 func (x *BackupEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[31]
+	mi := &file_clusterpb_cluster_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3306,7 +3411,7 @@ func (x *BackupEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupEnd.ProtoReflect.Descriptor instead.
 func (*BackupEnd) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{31}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *BackupEnd) GetIndex() uint64 {
@@ -3348,7 +3453,7 @@ type Keepers struct {
 
 func (x *Keepers) Reset() {
 	*x = Keepers{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[32]
+	mi := &file_clusterpb_cluster_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3360,7 +3465,7 @@ func (x *Keepers) String() string {
 func (*Keepers) ProtoMessage() {}
 
 func (x *Keepers) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[32]
+	mi := &file_clusterpb_cluster_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3373,7 +3478,7 @@ func (x *Keepers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keepers.ProtoReflect.Descriptor instead.
 func (*Keepers) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{32}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Keepers) GetReachedAlone() uint64 {
@@ -3421,7 +3526,7 @@ type ChangeKeepers struct {
 
 func (x *ChangeKeepers) Reset() {
 	*x = ChangeKeepers{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[33]
+	mi := &file_clusterpb_cluster_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3433,7 +3538,7 @@ func (x *ChangeKeepers) String() string {
 func (*ChangeKeepers) ProtoMessage() {}
 
 func (x *ChangeKeepers) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[33]
+	mi := &file_clusterpb_cluster_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3446,7 +3551,7 @@ func (x *ChangeKeepers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeKeepers.ProtoReflect.Descriptor instead.
 func (*ChangeKeepers) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{33}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ChangeKeepers) GetChanges() []*KeepersChange {
@@ -3472,7 +3577,7 @@ type KeepersChange struct {
 
 func (x *KeepersChange) Reset() {
 	*x = KeepersChange{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[34]
+	mi := &file_clusterpb_cluster_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3484,7 +3589,7 @@ func (x *KeepersChange) String() string {
 func (*KeepersChange) ProtoMessage() {}
 
 func (x *KeepersChange) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[34]
+	mi := &file_clusterpb_cluster_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3497,7 +3602,7 @@ func (x *KeepersChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepersChange.ProtoReflect.Descriptor instead.
 func (*KeepersChange) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{34}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *KeepersChange) GetReachedAlone() uint64 {
@@ -3555,7 +3660,7 @@ type RaiseLevel struct {
 
 func (x *RaiseLevel) Reset() {
 	*x = RaiseLevel{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[35]
+	mi := &file_clusterpb_cluster_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3567,7 +3672,7 @@ func (x *RaiseLevel) String() string {
 func (*RaiseLevel) ProtoMessage() {}
 
 func (x *RaiseLevel) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[35]
+	mi := &file_clusterpb_cluster_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3580,7 +3685,7 @@ func (x *RaiseLevel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseLevel.ProtoReflect.Descriptor instead.
 func (*RaiseLevel) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{35}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *RaiseLevel) GetLevel() uint32 {
@@ -3722,7 +3827,7 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\x03era\x18\x02 \x01(\rR\x03era\"3\n" +
 	"\tRestClock\x12\x10\n" +
 	"\x03now\x18\x01 \x01(\rR\x03now\x12\x14\n" +
-	"\x05until\x18\x02 \x01(\rR\x05until\"\xdd\x02\n" +
+	"\x05until\x18\x02 \x01(\rR\x05until\"\xb6\x04\n" +
 	"\x03Key\x12\x1d\n" +
 	"\n" +
 	"access_key\x18\x01 \x01(\tR\taccessKey\x12\x12\n" +
@@ -3734,11 +3839,20 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\x0fsigned_out_unix\x18\xd7\x01 \x01(\x03R\rsignedOutUnix\x127\n" +
 	"\x0elimited_grants\x18\xaf\x01 \x03(\v2\x0f.varve.v1.GrantR\rlimitedGrants\x12\"\n" +
 	"\fexpires_unix\x18\xb0\x01 \x01(\x03R\vexpiresUnix\x12.\n" +
-	"\x06secret\x18\xb1\x01 \x01(\v2\x15.varve.cluster.SecretR\x06secret\"(\n" +
+	"\x06secret\x18\xb1\x01 \x01(\v2\x15.varve.cluster.SecretR\x06secret\x12?\n" +
+	"\x0fprevious_secret\x18\xb2\x01 \x01(\v2\x15.varve.cluster.SecretR\x0epreviousSecret\x12/\n" +
+	"\x13previous_until_unix\x18\xb3\x01 \x01(\x03R\x11previousUntilUnix\x12+\n" +
+	"\x05share\x18\xb4\x01 \x01(\v2\x14.varve.cluster.ShareR\x05share\x128\n" +
+	"\vpublication\x18\xb5\x01 \x01(\v2\x15.varve.v1.PublicationR\vpublication\"C\n" +
 	"\x06Secret\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x06R\n" +
-	"generation\"\xad\x05\n" +
+	"generation\x12\x19\n" +
+	"\btoken_id\x18\x02 \x01(\tR\atokenId\"O\n" +
+	"\x05Share\x12\x1c\n" +
+	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x14\n" +
+	"\x05maker\x18\x02 \x01(\tR\x05maker\x12\x12\n" +
+	"\x04note\x18\x03 \x01(\tR\x04note\"\xad\x05\n" +
 	"\x05Delta\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x14\n" +
@@ -3976,104 +4090,109 @@ func file_clusterpb_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_clusterpb_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_clusterpb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_clusterpb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_clusterpb_cluster_proto_goTypes = []any{
-	(Stage)(0),               // 0: varve.cluster.Stage
-	(Act)(0),                 // 1: varve.cluster.Act
-	(Lack)(0),                // 2: varve.cluster.Lack
-	(*Node)(nil),             // 3: varve.cluster.Node
-	(*Home)(nil),             // 4: varve.cluster.Home
-	(*LoadReport)(nil),       // 5: varve.cluster.LoadReport
-	(*Rate)(nil),             // 6: varve.cluster.Rate
-	(*Disk)(nil),             // 7: varve.cluster.Disk
-	(*Namespace)(nil),        // 8: varve.cluster.Namespace
-	(*ReplicaSet)(nil),       // 9: varve.cluster.ReplicaSet
-	(*Replica)(nil),          // 10: varve.cluster.Replica
-	(*Tombstone)(nil),        // 11: varve.cluster.Tombstone
-	(*FreedName)(nil),        // 12: varve.cluster.FreedName
-	(*UnfinishedMirror)(nil), // 13: varve.cluster.UnfinishedMirror
-	(*ReserveEra)(nil),       // 14: varve.cluster.ReserveEra
-	(*RestClock)(nil),        // 15: varve.cluster.RestClock
-	(*Key)(nil),              // 16: varve.cluster.Key
-	(*Secret)(nil),           // 17: varve.cluster.Secret
-	(*Delta)(nil),            // 18: varve.cluster.Delta
-	(*Command)(nil),          // 19: varve.cluster.Command
-	(*Join)(nil),             // 20: varve.cluster.Join
-	(*UpdateNode)(nil),       // 21: varve.cluster.UpdateNode
-	(*RemoveNode)(nil),       // 22: varve.cluster.RemoveNode
-	(*ChangeReplicas)(nil),   // 23: varve.cluster.ChangeReplicas
-	(*ReplicaChange)(nil),    // 24: varve.cluster.ReplicaChange
-	(*CreateNamespace)(nil),  // 25: varve.cluster.CreateNamespace
-	(*BindCall)(nil),         // 26: varve.cluster.BindCall
-	(*BoundCall)(nil),        // 27: varve.cluster.BoundCall
-	(*DeleteNamespace)(nil),  // 28: varve.cluster.DeleteNamespace
-	(*Result)(nil),           // 29: varve.cluster.Result
-	(*Eras)(nil),             // 30: varve.cluster.Eras
-	(*EndEra)(nil),           // 31: varve.cluster.EndEra
-	(*ChooseSurvivor)(nil),   // 32: varve.cluster.ChooseSurvivor
-	(*BeginEra)(nil),         // 33: varve.cluster.BeginEra
-	(*BackupEnd)(nil),        // 34: varve.cluster.BackupEnd
-	(*Keepers)(nil),          // 35: varve.cluster.Keepers
-	(*ChangeKeepers)(nil),    // 36: varve.cluster.ChangeKeepers
-	(*KeepersChange)(nil),    // 37: varve.cluster.KeepersChange
-	(*RaiseLevel)(nil),       // 38: varve.cluster.RaiseLevel
-	(*varvepb.Settings)(nil), // 39: varve.v1.Settings
-	(*varvepb.Grant)(nil),    // 40: varve.v1.Grant
-	(*varvepb.Error)(nil),    // 41: varve.v1.Error
+	(Stage)(0),                  // 0: varve.cluster.Stage
+	(Act)(0),                    // 1: varve.cluster.Act
+	(Lack)(0),                   // 2: varve.cluster.Lack
+	(*Node)(nil),                // 3: varve.cluster.Node
+	(*Home)(nil),                // 4: varve.cluster.Home
+	(*LoadReport)(nil),          // 5: varve.cluster.LoadReport
+	(*Rate)(nil),                // 6: varve.cluster.Rate
+	(*Disk)(nil),                // 7: varve.cluster.Disk
+	(*Namespace)(nil),           // 8: varve.cluster.Namespace
+	(*ReplicaSet)(nil),          // 9: varve.cluster.ReplicaSet
+	(*Replica)(nil),             // 10: varve.cluster.Replica
+	(*Tombstone)(nil),           // 11: varve.cluster.Tombstone
+	(*FreedName)(nil),           // 12: varve.cluster.FreedName
+	(*UnfinishedMirror)(nil),    // 13: varve.cluster.UnfinishedMirror
+	(*ReserveEra)(nil),          // 14: varve.cluster.ReserveEra
+	(*RestClock)(nil),           // 15: varve.cluster.RestClock
+	(*Key)(nil),                 // 16: varve.cluster.Key
+	(*Secret)(nil),              // 17: varve.cluster.Secret
+	(*Share)(nil),               // 18: varve.cluster.Share
+	(*Delta)(nil),               // 19: varve.cluster.Delta
+	(*Command)(nil),             // 20: varve.cluster.Command
+	(*Join)(nil),                // 21: varve.cluster.Join
+	(*UpdateNode)(nil),          // 22: varve.cluster.UpdateNode
+	(*RemoveNode)(nil),          // 23: varve.cluster.RemoveNode
+	(*ChangeReplicas)(nil),      // 24: varve.cluster.ChangeReplicas
+	(*ReplicaChange)(nil),       // 25: varve.cluster.ReplicaChange
+	(*CreateNamespace)(nil),     // 26: varve.cluster.CreateNamespace
+	(*BindCall)(nil),            // 27: varve.cluster.BindCall
+	(*BoundCall)(nil),           // 28: varve.cluster.BoundCall
+	(*DeleteNamespace)(nil),     // 29: varve.cluster.DeleteNamespace
+	(*Result)(nil),              // 30: varve.cluster.Result
+	(*Eras)(nil),                // 31: varve.cluster.Eras
+	(*EndEra)(nil),              // 32: varve.cluster.EndEra
+	(*ChooseSurvivor)(nil),      // 33: varve.cluster.ChooseSurvivor
+	(*BeginEra)(nil),            // 34: varve.cluster.BeginEra
+	(*BackupEnd)(nil),           // 35: varve.cluster.BackupEnd
+	(*Keepers)(nil),             // 36: varve.cluster.Keepers
+	(*ChangeKeepers)(nil),       // 37: varve.cluster.ChangeKeepers
+	(*KeepersChange)(nil),       // 38: varve.cluster.KeepersChange
+	(*RaiseLevel)(nil),          // 39: varve.cluster.RaiseLevel
+	(*varvepb.Settings)(nil),    // 40: varve.v1.Settings
+	(*varvepb.Grant)(nil),       // 41: varve.v1.Grant
+	(*varvepb.Publication)(nil), // 42: varve.v1.Publication
+	(*varvepb.Error)(nil),       // 43: varve.v1.Error
 }
 var file_clusterpb_cluster_proto_depIdxs = []int32{
 	6,  // 0: varve.cluster.LoadReport.rates:type_name -> varve.cluster.Rate
-	39, // 1: varve.cluster.Namespace.first_settings:type_name -> varve.v1.Settings
+	40, // 1: varve.cluster.Namespace.first_settings:type_name -> varve.v1.Settings
 	11, // 2: varve.cluster.Namespace.tombstone:type_name -> varve.cluster.Tombstone
 	9,  // 3: varve.cluster.Namespace.replica_set:type_name -> varve.cluster.ReplicaSet
-	35, // 4: varve.cluster.Namespace.keepers:type_name -> varve.cluster.Keepers
+	36, // 4: varve.cluster.Namespace.keepers:type_name -> varve.cluster.Keepers
 	10, // 5: varve.cluster.ReplicaSet.replicas:type_name -> varve.cluster.Replica
 	0,  // 6: varve.cluster.Replica.stage:type_name -> varve.cluster.Stage
-	34, // 7: varve.cluster.Replica.backup:type_name -> varve.cluster.BackupEnd
+	35, // 7: varve.cluster.Replica.backup:type_name -> varve.cluster.BackupEnd
 	13, // 8: varve.cluster.FreedName.mirror:type_name -> varve.cluster.UnfinishedMirror
-	40, // 9: varve.cluster.Key.grants:type_name -> varve.v1.Grant
-	40, // 10: varve.cluster.Key.limited_grants:type_name -> varve.v1.Grant
+	41, // 9: varve.cluster.Key.grants:type_name -> varve.v1.Grant
+	41, // 10: varve.cluster.Key.limited_grants:type_name -> varve.v1.Grant
 	17, // 11: varve.cluster.Key.secret:type_name -> varve.cluster.Secret
-	3,  // 12: varve.cluster.Delta.nodes:type_name -> varve.cluster.Node
-	8,  // 13: varve.cluster.Delta.namespaces:type_name -> varve.cluster.Namespace
-	9,  // 14: varve.cluster.Delta.root_replica_set:type_name -> varve.cluster.ReplicaSet
-	16, // 15: varve.cluster.Delta.keys:type_name -> varve.cluster.Key
-	4,  // 16: varve.cluster.Delta.homes:type_name -> varve.cluster.Home
-	15, // 17: varve.cluster.Delta.rest_clock:type_name -> varve.cluster.RestClock
-	30, // 18: varve.cluster.Delta.eras:type_name -> varve.cluster.Eras
-	25, // 19: varve.cluster.Command.create_namespace:type_name -> varve.cluster.CreateNamespace
-	28, // 20: varve.cluster.Command.delete_namespace:type_name -> varve.cluster.DeleteNamespace
-	20, // 21: varve.cluster.Command.join:type_name -> varve.cluster.Join
-	21, // 22: varve.cluster.Command.update_node:type_name -> varve.cluster.UpdateNode
-	22, // 23: varve.cluster.Command.remove_node:type_name -> varve.cluster.RemoveNode
-	23, // 24: varve.cluster.Command.changeReplicas:type_name -> varve.cluster.ChangeReplicas
-	16, // 25: varve.cluster.Command.put_key:type_name -> varve.cluster.Key
-	26, // 26: varve.cluster.Command.bind_call:type_name -> varve.cluster.BindCall
-	31, // 27: varve.cluster.Command.end_era:type_name -> varve.cluster.EndEra
-	32, // 28: varve.cluster.Command.choose_survivor:type_name -> varve.cluster.ChooseSurvivor
-	33, // 29: varve.cluster.Command.begin_era:type_name -> varve.cluster.BeginEra
-	36, // 30: varve.cluster.Command.change_keepers:type_name -> varve.cluster.ChangeKeepers
-	14, // 31: varve.cluster.Command.reserve_era:type_name -> varve.cluster.ReserveEra
-	38, // 32: varve.cluster.Command.raise_level:type_name -> varve.cluster.RaiseLevel
-	3,  // 33: varve.cluster.Join.node:type_name -> varve.cluster.Node
-	22, // 34: varve.cluster.RemoveNode.others:type_name -> varve.cluster.RemoveNode
-	24, // 35: varve.cluster.ChangeReplicas.changes:type_name -> varve.cluster.ReplicaChange
-	4,  // 36: varve.cluster.ChangeReplicas.homes:type_name -> varve.cluster.Home
-	1,  // 37: varve.cluster.ReplicaChange.act:type_name -> varve.cluster.Act
-	39, // 38: varve.cluster.CreateNamespace.settings:type_name -> varve.v1.Settings
-	11, // 39: varve.cluster.DeleteNamespace.tombstone:type_name -> varve.cluster.Tombstone
-	41, // 40: varve.cluster.Result.error:type_name -> varve.v1.Error
-	7,  // 41: varve.cluster.Result.disk:type_name -> varve.cluster.Disk
-	34, // 42: varve.cluster.ChooseSurvivor.backup:type_name -> varve.cluster.BackupEnd
-	18, // 43: varve.cluster.BeginEra.map:type_name -> varve.cluster.Delta
-	2,  // 44: varve.cluster.Keepers.lack:type_name -> varve.cluster.Lack
-	37, // 45: varve.cluster.ChangeKeepers.changes:type_name -> varve.cluster.KeepersChange
-	2,  // 46: varve.cluster.KeepersChange.lack:type_name -> varve.cluster.Lack
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	17, // 12: varve.cluster.Key.previous_secret:type_name -> varve.cluster.Secret
+	18, // 13: varve.cluster.Key.share:type_name -> varve.cluster.Share
+	42, // 14: varve.cluster.Key.publication:type_name -> varve.v1.Publication
+	3,  // 15: varve.cluster.Delta.nodes:type_name -> varve.cluster.Node
+	8,  // 16: varve.cluster.Delta.namespaces:type_name -> varve.cluster.Namespace
+	9,  // 17: varve.cluster.Delta.root_replica_set:type_name -> varve.cluster.ReplicaSet
+	16, // 18: varve.cluster.Delta.keys:type_name -> varve.cluster.Key
+	4,  // 19: varve.cluster.Delta.homes:type_name -> varve.cluster.Home
+	15, // 20: varve.cluster.Delta.rest_clock:type_name -> varve.cluster.RestClock
+	31, // 21: varve.cluster.Delta.eras:type_name -> varve.cluster.Eras
+	26, // 22: varve.cluster.Command.create_namespace:type_name -> varve.cluster.CreateNamespace
+	29, // 23: varve.cluster.Command.delete_namespace:type_name -> varve.cluster.DeleteNamespace
+	21, // 24: varve.cluster.Command.join:type_name -> varve.cluster.Join
+	22, // 25: varve.cluster.Command.update_node:type_name -> varve.cluster.UpdateNode
+	23, // 26: varve.cluster.Command.remove_node:type_name -> varve.cluster.RemoveNode
+	24, // 27: varve.cluster.Command.changeReplicas:type_name -> varve.cluster.ChangeReplicas
+	16, // 28: varve.cluster.Command.put_key:type_name -> varve.cluster.Key
+	27, // 29: varve.cluster.Command.bind_call:type_name -> varve.cluster.BindCall
+	32, // 30: varve.cluster.Command.end_era:type_name -> varve.cluster.EndEra
+	33, // 31: varve.cluster.Command.choose_survivor:type_name -> varve.cluster.ChooseSurvivor
+	34, // 32: varve.cluster.Command.begin_era:type_name -> varve.cluster.BeginEra
+	37, // 33: varve.cluster.Command.change_keepers:type_name -> varve.cluster.ChangeKeepers
+	14, // 34: varve.cluster.Command.reserve_era:type_name -> varve.cluster.ReserveEra
+	39, // 35: varve.cluster.Command.raise_level:type_name -> varve.cluster.RaiseLevel
+	3,  // 36: varve.cluster.Join.node:type_name -> varve.cluster.Node
+	23, // 37: varve.cluster.RemoveNode.others:type_name -> varve.cluster.RemoveNode
+	25, // 38: varve.cluster.ChangeReplicas.changes:type_name -> varve.cluster.ReplicaChange
+	4,  // 39: varve.cluster.ChangeReplicas.homes:type_name -> varve.cluster.Home
+	1,  // 40: varve.cluster.ReplicaChange.act:type_name -> varve.cluster.Act
+	40, // 41: varve.cluster.CreateNamespace.settings:type_name -> varve.v1.Settings
+	11, // 42: varve.cluster.DeleteNamespace.tombstone:type_name -> varve.cluster.Tombstone
+	43, // 43: varve.cluster.Result.error:type_name -> varve.v1.Error
+	7,  // 44: varve.cluster.Result.disk:type_name -> varve.cluster.Disk
+	35, // 45: varve.cluster.ChooseSurvivor.backup:type_name -> varve.cluster.BackupEnd
+	19, // 46: varve.cluster.BeginEra.map:type_name -> varve.cluster.Delta
+	2,  // 47: varve.cluster.Keepers.lack:type_name -> varve.cluster.Lack
+	38, // 48: varve.cluster.ChangeKeepers.changes:type_name -> varve.cluster.KeepersChange
+	2,  // 49: varve.cluster.KeepersChange.lack:type_name -> varve.cluster.Lack
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_cluster_proto_init() }
@@ -4081,7 +4200,7 @@ func file_clusterpb_cluster_proto_init() {
 	if File_clusterpb_cluster_proto != nil {
 		return
 	}
-	file_clusterpb_cluster_proto_msgTypes[16].OneofWrappers = []any{
+	file_clusterpb_cluster_proto_msgTypes[17].OneofWrappers = []any{
 		(*Command_CreateNamespace)(nil),
 		(*Command_DeleteNamespace)(nil),
 		(*Command_Join)(nil),
@@ -4098,15 +4217,15 @@ func file_clusterpb_cluster_proto_init() {
 		(*Command_ReserveEra)(nil),
 		(*Command_RaiseLevel)(nil),
 	}
-	file_clusterpb_cluster_proto_msgTypes[18].OneofWrappers = []any{}
-	file_clusterpb_cluster_proto_msgTypes[24].OneofWrappers = []any{}
+	file_clusterpb_cluster_proto_msgTypes[19].OneofWrappers = []any{}
+	file_clusterpb_cluster_proto_msgTypes[25].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_clusterpb_cluster_proto_rawDesc), len(file_clusterpb_cluster_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   36,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

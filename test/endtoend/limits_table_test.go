@@ -6,8 +6,11 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
+	"github.com/tidewater-imaging/varve/client"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
+	"github.com/tidewater-imaging/varve/test/scene"
 )
 
 // row is a request, and the kinds of key that are not denied it. All others must be, and no limited key may be shown the word "hidden".
@@ -21,21 +24,27 @@ type row struct {
 func methodRows() map[string][]row {
 	const tiles, nobody = `{"namespace": "tiles"}`, `{}`
 	rows := map[string][]row{
-		"CreateNamespace": {{`{"name": "tiles"}`, owners}, {`{"name": "tiles-2", "replicas": 4}`, kinds(patternOwner)}},
-		"UpdateNamespace": {{`{"name": "tiles"}`, owners}},
-		"DeleteNamespace": {{`{"name": "tiles", "if_empty": true}`, owners}},
-		"SetPublic":       {{tiles, owners}},
-		"DeleteSnapshot":  {{`{"namespace": "tiles", "name": "none"}`, owners}},
-		"Audit":           {{tiles, owners}},
-		"CreateSnapshot":  {{`{"namespace": "tiles", "name": "Bad", "folder": "open/"}`, wholeWriters}},
-		"Feed":            {{tiles, wholeReaders}},
-		"FeedKeys":        {{tiles, wholeReaders}},
-		"ListLost":        {{tiles, folderReaders}},
-		"GetNamespace":    {{`{"name": "tiles"}`, partReaders}, {`{"name": "hidden"}`, kinds(outsider)}},
-		"ListNamespaces":  {{`{"describe": true}`, with(partReaders, outsider)}},
-		"ListSnapshots":   {{tiles, with(wholeReaders, snapshot, snapshotFolder)}, {`{"namespace": "tiles", "removed": true}`, wholeReaders}},
-		"Settle":          {{tiles, folderWriters}},
-		"FindBlocks":      {{tiles, folderWriters}},
+		"CreateNamespace":   {{`{"name": "tiles"}`, owners}, {`{"name": "tiles-2", "replicas": 4}`, kinds(patternOwner)}},
+		"UpdateNamespace":   {{`{"name": "tiles"}`, owners}},
+		"DeleteNamespace":   {{`{"name": "tiles", "if_empty": true}`, owners}},
+		"SetPublic":         {{tiles, owners}},
+		"DeleteSnapshot":    {{`{"namespace": "tiles", "name": "none"}`, owners}},
+		"CreateShare":       {{tiles, owners}},
+		"ListShares":        {{tiles, owners}},
+		"RevokeShare":       {{tiles, owners}},
+		"PublishSnapshot":   {{tiles, owners}},
+		"UnpublishSnapshot": {{tiles, owners}},
+		"ListPublications":  {{tiles, with(partReaders, outsider, keyless)}, {`{}`, with(partReaders, outsider)}},
+		"Audit":             {{tiles, owners}},
+		"CreateSnapshot":    {{`{"namespace": "tiles", "name": "Bad", "folder": "open/"}`, wholeWriters}},
+		"Feed":              {{tiles, wholeReaders}},
+		"FeedKeys":          {{tiles, wholeReaders}},
+		"ListLost":          {{tiles, folderReaders}},
+		"GetNamespace":      {{`{"name": "tiles"}`, partReaders}, {`{"name": "hidden"}`, kinds(outsider)}},
+		"ListNamespaces":    {{`{"describe": true}`, with(partReaders, outsider)}},
+		"ListSnapshots":     {{tiles, with(wholeReaders, snapshot, snapshotFolder)}, {`{"namespace": "tiles", "removed": true}`, wholeReaders}},
+		"Settle":            {{tiles, folderWriters}},
+		"FindBlocks":        {{tiles, folderWriters}},
 		"ListTransactions": {
 			{tiles, folderWriters},
 			{`{"namespace": "tiles", "branches": true}`, wholeReaders},
@@ -57,7 +66,7 @@ func methodRows() map[string][]row {
 		},
 	}
 	for _, method := range strings.Fields(`Init Status ListNodes DrainNode GetDrain RemoveNode OkToStop GetUpgrade FinishUpgrade RecoverNamespace
-		RecoverRoot CreateKey UpdateKey RevokeKey ListKeys Import`) {
+		RecoverRoot CreateKey UpdateKey RevokeKey RotateKey RotateToken ListKeys Import`) {
 		rows[method] = []row{{nobody, nil}}
 	}
 	addReads(rows)
@@ -175,10 +184,28 @@ func TestEveryMethodHasARowInTheTableOfLimits(t *testing.T) {
 func TestEveryRequestIsHeldToEachKindOfKeysLimits(t *testing.T) {
 	t.Parallel()
 	s := newLimitsScene(t)
+	// A share is one more key for the snapshot.
+	share, err := s.admin.Share(t.Context(), scene.Address(t, "tiles@paper/open"), client.ShareOptions{Life: time.Hour})
+	must(t, err)
+	s.tryTable(s.keys, nil)
+	s.tryTable(map[kind]client.Config{snapshotFolder: {AccessKey: share.AccessKey, SecretKey: share.SecretKey}}, nil)
+
+	// A publication gives everyone what the snapshot's key has, but for the lists of namespaces.
+	_, err = s.admin.PublishSnapshot(t.Context(), "tiles", "paper", client.Credits{})
+	must(t, err)
+	s.tryTable(map[kind]client.Config{snapshot: {}}, []string{"GET /", `POST /v1/ListNamespaces{"describe": true}`, "POST /v1/ListPublications{}"})
+}
+
+// tryTable has each key make every request. Those in `denied` must be, whatever their rows say.
+func (s *limitsScene) tryTable(keys map[kind]client.Config, denied []string) {
+	t := s.t
 	var asking sync.WaitGroup
 	turns := make(chan struct{}, 64) // A refusal waits for the root, which is asked ten times a second.
 	try := func(line, body string, allowed []kind) {
-		for who, key := range s.keys {
+		if slices.Contains(denied, line+body) {
+			allowed = nil
+		}
+		for who, key := range keys {
 			turns <- struct{}{}
 			asking.Go(func() {
 				defer func() { <-turns }()

@@ -28,6 +28,12 @@ type Citation struct {
 	Bytes int64     `json:"bytes"`
 	// Digest is the SHA-256 of the manifest, in hexadecimal.
 	Digest string `json:"digest"`
+	// The rest is set once the snapshot is published. URL is that of its page.
+	URL      string   `json:"url,omitempty"`
+	Title    string   `json:"title,omitempty"`
+	Creators []string `json:"creators,omitempty"`
+	License  string   `json:"license,omitempty"`
+	DOI      string   `json:"doi,omitempty"`
 }
 
 // File is what a manifest needs of one.
@@ -48,6 +54,7 @@ func (c *Citation) WriteManifest(manifest io.Writer, files iter.Seq2[File, error
 	hash := sha256.New()
 	out := bufio.NewWriter(io.MultiWriter(hash, manifest))
 	var previous string
+	c.Files, c.Bytes = 0, 0
 	for file, err := range files {
 		if err != nil {
 			return err
@@ -93,15 +100,18 @@ func escapePath(path string) string {
 
 // Text is the citation for people.
 func (c *Citation) Text() string {
-	return fmt.Sprintf(`address  %s
+	return c.publishedText() + fmt.Sprintf(`address  %s
 version  %d
 date     %s
 content  %s, %d bytes
 digest   sha256:%s`, c.Address, c.Version, c.Date.Format(time.RFC3339), c.countFiles(), c.Bytes, c.Digest)
 }
 
-// BibTeX needs no escaping, since names hold only letters, digits and hyphens.
+// BibTeX needs no escaping for a snapshot that is not published, since names hold only letters, digits and hyphens.
 func (c *Citation) BibTeX() string {
+	if c.URL != "" {
+		return c.publishedBibTeX()
+	}
 	return fmt.Sprintf(`@misc{%[1]s:%[2]s,
   title         = {{%[1]s, snapshot %[2]s}},
   howpublished  = {\url{%[3]s}},

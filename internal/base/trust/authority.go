@@ -36,7 +36,8 @@ const (
 	// Whoever has seen a certificate can try tokens at leisure, so a password will not do.
 	minTokenBytes = 32
 	// secretBytes makes the 40 characters that S3 tools are used to.
-	secretBytes = 30
+	secretBytes     = 30
+	authorityPrefix = "Varve cluster "
 )
 
 // FirstKeyOf is the access key by which people know one cluster's first admin key. Another that has the same token does not know it,
@@ -60,6 +61,7 @@ func NewToken() Token {
 
 // Authority is what every holder of one token has in common.
 type Authority struct {
+	id                   string
 	key                  *ecdsa.PrivateKey
 	certificate          *x509.Certificate
 	secrets, generations []byte
@@ -80,14 +82,18 @@ func NewAuthority(token Token) (*Authority, error) {
 	if err != nil {
 		return nil, err
 	}
+	a.id = hex.EncodeToString(public[1:9])
 	template := &x509.Certificate{
-		SerialNumber: big.NewInt(1), Subject: pkix.Name{CommonName: "Varve cluster " + hex.EncodeToString(public[1:9])},
+		SerialNumber: big.NewInt(1), Subject: pkix.Name{CommonName: authorityPrefix + a.id},
 		NotBefore: longAgo(), NotAfter: longAgo().AddDate(200, 0, 0),
 		IsCA: true, BasicConstraintsValid: true, MaxPathLenZero: true, KeyUsage: x509.KeyUsageCertSign,
 	}
 	a.certificate, err = a.sign(template, template, &a.key.PublicKey)
 	return a, err
 }
+
+// ID tells its token from another, and is public.
+func (a *Authority) ID() string { return a.id }
 
 // longAgo begins the life of every certificate, so that a clock which is behind refuses none.
 func longAgo() time.Time { return time.Date(2000, time.January, 1, 0, 0, 0, 0, time.UTC) }

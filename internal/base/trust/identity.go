@@ -1,6 +1,7 @@
 package trust
 
 import (
+	"cmp"
 	"context"
 	"crypto/ecdsa"
 	"crypto/elliptic"
@@ -12,6 +13,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -34,7 +36,7 @@ type Dial = func(ctx context.Context, address string) (net.Conn, error)
 
 // Identity is one process's certificate from the authority. Its key never leaves memory, and it renews itself.
 type Identity struct {
-	authority *Authority
+	ring *Ring
 	// peers is for both ends of a connection between nodes.
 	peers *tls.Config
 
@@ -42,36 +44,33 @@ type Identity struct {
 	hosts   []string
 	current *tls.Certificate
 	made    time.Time
+	signers []*Authority
 }
 
 // Identity returns an identity that clients accept under the given host names and IP addresses.
-func (a *Authority) Identity(hosts ...string) *Identity {
-	id := &Identity{authority: a, hosts: hosts}
+func (a *Authority) Identity(hosts ...string) *Identity { return NewRing(a).Identity(hosts...) }
+
+// Identity is that of an authority, but follows the ring as it changes.
+func (r *Ring) Identity(hosts ...string) *Identity {
+	id := &Identity{ring: r, hosts: hosts}
 	id.peers = &tls.Config{
 		MinVersion: tls.VersionTLS13, ServerName: peerName, ClientAuth: tls.RequireAnyClientCert,
 		GetCertificate:       func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return id.certificate() },
 		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return id.certificate() },
 		// verifyPeer takes the place of the usual check.
-		InsecureSkipVerify: true, VerifyConnection: a.verifyPeer,
+		InsecureSkipVerify: true, VerifyConnection: r.verifyPeer,
 		// A batch goes in as few records as will hold it, from the first byte on.
 		DynamicRecordSizingDisabled: true, SessionTicketsDisabled: true,
 	}
 	return id
 }
 
-// verifyPeer asks only who signed. A name would add nothing, since the greeting that follows says which node it is,
-// and a date would let a clock that jumps cut its node off.
-func (a *Authority) verifyPeer(state tls.ConnectionState) error {
-	if len(state.PeerCertificates) == 0 || state.PeerCertificates[0].CheckSignatureFrom(a.certificate) != nil {
-		return errs.New(errs.Denied, "its certificate is not from this cluster's authority; do both have the same token?")
-	}
-	return nil
-}
-
+// certificate is for other nodes, and has one leaf for each of the ring's tokens.
 func (id *Identity) certificate() (*tls.Certificate, error) {
 	id.mu.Lock()
 	defer id.mu.Unlock()
-	if id.current != nil && time.Since(id.made) < renewEvery {
+	held := id.ring.All()
+	if id.current != nil && time.Since(id.made) < renewEvery && slices.Equal(held, id.signers) {
 		return id.current, nil
 	}
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
@@ -89,12 +88,25 @@ func (id *Identity) certificate() (*tls.Certificate, error) {
 			template.DNSNames = append(template.DNSNames, host)
 		}
 	}
-	leaf, err := id.authority.sign(template, id.authority.certificate, &key.PublicKey)
-	if err != nil {
-		return nil, fmt.Errorf("make a certificate for %q: %w", id.hosts, err)
+	made := &tls.Certificate{PrivateKey: key}
+	for _, authority := range held {
+		leaf, err := authority.sign(template, authority.certificate, &key.PublicKey)
+		if err != nil {
+			return nil, fmt.Errorf("make a certificate for %q: %w", id.hosts, err)
+		}
+		made.Certificate, made.Leaf = append(made.Certificate, leaf.Raw), cmp.Or(made.Leaf, leaf)
 	}
-	id.current, id.made = &tls.Certificate{Certificate: [][]byte{leaf.Raw}, PrivateKey: key, Leaf: leaf}, time.Now()
+	id.current, id.made, id.signers = made, time.Now(), held
 	return id.current, nil
+}
+
+// clientsCertificate has only the first leaf, since clients take any that follows for an authority's.
+func (id *Identity) clientsCertificate(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+	all, err := id.certificate()
+	if err != nil || len(all.Certificate) == 1 {
+		return all, err
+	}
+	return &tls.Certificate{Certificate: all.Certificate[:1], PrivateKey: all.PrivateKey, Leaf: all.Leaf}, nil
 }
 
 // Dial returns a Dial on which each end has proved that it holds the token. It builds on `plain`, or on TCP if that is nil.

@@ -22,6 +22,8 @@ type Port struct {
 	// config is for once the node has joined a cluster. Before that, no session may be kept to be resumed.
 	config, before *tls.Config
 	joined         atomic.Bool
+	// links has, for each open connection from a node, the certificates that it showed.
+	links sync.Map
 }
 
 // Port returns a port that shows clients the operator's certificate, or the identity's own if that is nil.
@@ -29,7 +31,7 @@ func (id *Identity) Port(operator *OperatorCertificate) *Port {
 	paced := new(handshakes)
 	config := &tls.Config{
 		MinVersion: tls.VersionTLS12, NextProtos: []string{"http/1.1"}, DynamicRecordSizingDisabled: true,
-		GetCertificate: id.peers.GetCertificate,
+		GetCertificate: id.clientsCertificate,
 		GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 			if hello.ServerName == peerName {
 				return id.peers, nil
@@ -103,6 +105,9 @@ func (c *Conn) open() {
 	if c.peer = len(e.ConnectionState().PeerCertificates) > 0; c.peer {
 		e.Abrupt.Store(true)
 		c.Vouch()
+		c.port.links.Store(c, e.ConnectionState().PeerCertificates)
+		// The ring may have given its token up during the handshake, and before it was listed.
+		c.failure = c.port.identity.ring.verifyPeer(e.ConnectionState())
 	}
 	if d := s.Descriptor(); d != nil && !c.peer {
 		d.CoverTLS(e.Conn)
@@ -158,6 +163,7 @@ func (c *Conn) NetConn() net.Conn { return c.Conn }
 // Close never waits for the first read.
 func (c *Conn) Close() error {
 	c.Vouch()
+	c.port.links.Delete(c)
 	if e := c.tls.Load(); e != nil {
 		return e.Close()
 	}

@@ -21,6 +21,8 @@ type SavedToken struct {
 	// Verbatim has the byte order mark and the line ends too, and is empty if that makes no difference. Builds of format 4.10 took
 	// it for the token. A cluster that they founded keeps it, since its authority and the secret of every access key follow from it.
 	Verbatim Token
+	// Next is set while the token is being changed.
+	Next Token
 }
 
 // FindToken reads the token in a file or, if none is named, in the environment. There may then be none.
@@ -30,10 +32,14 @@ func FindToken(file string) (SavedToken, error) {
 		saved, err = os.ReadFile(file)
 	}
 	var text []byte
+	var next Token
+	if err == nil {
+		saved, next, err = cutNext(saved)
+	}
 	if err == nil {
 		text, err = textfile.Decode(saved)
 	}
-	token := SavedToken{Text: Token(strings.TrimSpace(string(text)))}
+	token := SavedToken{Text: Token(strings.TrimSpace(string(text))), Next: next}
 	switch verbatim := Token(strings.TrimSpace(string(saved))); {
 	case err != nil:
 		return token, errs.New(errs.Invalid, "cannot read the token: %v", err)
@@ -43,6 +49,16 @@ func FindToken(file string) (SavedToken, error) {
 		token.Verbatim = verbatim
 	}
 	return token, nil
+}
+
+// IsAuthority reports whether the first of some certificates is a cluster's own authority, and not an operator's.
+func IsAuthority(certificates []byte) bool {
+	block, _ := pem.Decode(certificates)
+	if block == nil {
+		return false
+	}
+	certificate, err := x509.ParseCertificate(block.Bytes)
+	return err == nil && strings.HasPrefix(certificate.Subject.CommonName, authorityPrefix)
 }
 
 // In returns the token for a directory: Verbatim if it has been run with that, and else Text.

@@ -16,7 +16,7 @@ const (
 )
 
 // settleAuthority gives the directory a token if it has none.
-func settleAuthority(dir string) (*trust.Authority, error) {
+func settleAuthority(dir string) (*trust.Ring, error) {
 	path := filepath.Join(dir, TokenFileName)
 	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
 		if err := writeFile(path, []byte(trust.NewToken()+"\n")); err != nil {
@@ -27,11 +27,11 @@ func settleAuthority(dir string) (*trust.Authority, error) {
 	if err != nil {
 		return nil, err
 	}
-	return trust.NewAuthority(token.In(dir))
+	return trust.RingOf(token.In(dir), token.Next)
 }
 
 // writeAuthority gives the directory the certificate that clients need, which accepts no other cluster of the token.
-func writeAuthority(dir string, authority *trust.Authority, clusterID string) error {
+func writeAuthority(dir string, authority *trust.Ring, clusterID string) error {
 	certificate, err := authority.ClusterPEM(clusterID)
 	if err != nil {
 		return err

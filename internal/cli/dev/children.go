@@ -1,6 +1,7 @@
 package dev
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/trust"
+	"github.com/tidewater-imaging/varve/internal/doors/access"
 	"github.com/tidewater-imaging/varve/internal/doors/console"
 	"github.com/tidewater-imaging/varve/internal/fleet/membership"
 )
@@ -90,9 +92,10 @@ func (c *children) forget(gone *child) {
 	c.all = slices.DeleteFunc(c.all, func(node *child) bool { return node == gone })
 }
 
-func (c *children) clusterFile(dir string, authority *trust.Authority) ClusterFile {
+func (c *children) clusterFile(ctx context.Context, dir string, ring *trust.Ring) ClusterFile {
 	accessKey := trust.FirstKeyOf(c.clusterID)
-	file := ClusterFile{AccessKey: accessKey, SecretKey: authority.Secret(accessKey), CAFile: filepath.Join(dir, authorityFile)}
+	secret := access.AskSecret(ctx, ring, []string{c.all[0].address}, c.clusterID, accessKey)
+	file := ClusterFile{AccessKey: accessKey, SecretKey: secret, CAFile: filepath.Join(dir, authorityFile)}
 	file.ClusterID = c.clusterID
 	for _, node := range c.all {
 		file.Endpoints = append(file.Endpoints, "https://"+node.address)

@@ -82,7 +82,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	if err := writeAuthority(config.Dir, authority, nodes.clusterID); err != nil {
 		return err
 	}
-	file := nodes.clusterFile(config.Dir, authority)
+	file := nodes.clusterFile(ctx, config.Dir, authority)
 	if err := writeJSON(filepath.Join(config.Dir, ClusterFileName), file); err != nil {
 		return err
 	}

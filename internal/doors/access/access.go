@@ -52,31 +52,39 @@ type Gateways struct {
 
 // Guard stands behind all the doors of one gateway.
 type Guard struct {
-	authority *trust.Authority
-	maps      *cluster.Cache
-	root      RootGroup
-	news      news
-	gateways  Gateways
-	clocks    Clocks
-	sighted   atomic.Pointer[sighting]
-	// secrets has those of the map's keys that have been used, by secretOf.
+	// ring is nil in a guard that is open.
+	ring     *trust.Ring
+	dial     trust.Dial
+	url      string
+	pace     pace
+	maps     *cluster.Cache
+	root     RootGroup
+	news     news
+	gateways Gateways
+	clocks   Clocks
+	sighted  atomic.Pointer[sighting]
+	// secrets has those of the map's keys that have been used, by Proof.
 	secrets sync.Map
-	// proved has the access key of each Authorization header that has shown the secret of one in the map. That is all that is
-	// remembered: whether the key still holds is looked up for each request. It goes by the header's SHA-256, so that the time
+	// proved has the Proof of each Authorization header that has shown the secret of a key in the map. That is all that is
+	// remembered: whether the key and the secret still hold is looked up for each request. It goes by the header's SHA-256, so that the time
 	// which a look takes says nothing of a secret.
 	proved sync.Map
 }
 
 // New returns a guard. Without an authority it is open.
 func New(authority *trust.Authority, maps *cluster.Cache, root RootGroup) *Guard {
-	return &Guard{authority: authority, maps: maps, root: root, news: news{root: root, started: time.Now()}}
+	g := &Guard{maps: maps, root: root, news: news{root: root, started: time.Now()}}
+	if authority != nil {
+		g.ring = trust.NewRing(authority)
+	}
+	return g
 }
 
 // Among must come before the first request.
 func (g *Guard) Among(gateways Gateways) { g.gateways = gateways }
 
 // Open reports whether the node runs without a token. There are then no secrets to check, and everyone may do anything.
-func (g *Guard) Open() bool { return g.authority == nil }
+func (g *Guard) Open() bool { return g.ring == nil }
 
 // keyIn returns the key that a caller means, even a revoked one, or nil.
 func keyIn(m *cluster.Map, accessKey string) *clusterpb.Key {
@@ -86,8 +94,9 @@ func keyIn(m *cluster.Map, accessKey string) *clusterpb.Key {
 	return m.Key(accessKey)
 }
 
-// Caller returns the holder of an access key whose secret has been proved, or an anonymous caller for "".
-func (g *Guard) Caller(ctx context.Context, accessKey string) (Caller, error) {
+// Caller returns the holder of an access key whose secret has been proved, or an anonymous caller for the zero Proof.
+func (g *Guard) Caller(ctx context.Context, proof Proof) (Caller, error) {
+	accessKey := proof.accessKey
 	if g.Open() {
 		return counted(ctx, Caller{guard: g})
 	}
@@ -105,10 +114,10 @@ func (g *Guard) Caller(ctx context.Context, accessKey string) (Caller, error) {
 			return Caller{}, errs.New(errs.Unavailable, "this node has not heard of the key yet, and cannot reach the root group")
 		}
 	}
-	if key == nil {
+	if key == nil || cluster.IsPublication(key) {
 		return Caller{}, errs.New(errs.Denied, "the access key is not of this cluster")
 	}
-	caller := Caller{guard: g, accessKey: key.AccessKey, name: key.Name}
+	caller := Caller{guard: g, accessKey: key.AccessKey, name: key.Name, secret: proof.secret}
 	if key.ExpiresUnix != 0 {
 		if _, err := g.awaitNow(ctx); err != nil {
 			return Caller{}, err
@@ -151,6 +160,7 @@ func errRevoked() error { return errs.New(errs.Denied, "the access key has been 
 type Caller struct {
 	guard           *Guard
 	accessKey, name string
+	secret          secretID
 }
 
 // Name is that of the caller's key, and empty if the guard is open.
@@ -209,6 +219,8 @@ func (c Caller) checkLive(key *clusterpb.Key) error {
 		return errRevoked()
 	case key.ExpiresUnix != 0 && cluster.Expired(key, c.guard.now().Unix()):
 		return errs.New(errs.Denied, "the access key expired at %s", time.Unix(key.ExpiresUnix, 0).UTC().Format(time.RFC3339))
+	case c.accessKey != cluster.Anonymous && !c.guard.holds(key, c.secret):
+		return errs.New(errs.Denied, "the access key has been given a new secret, and this one no longer works")
 	}
 	return nil
 }

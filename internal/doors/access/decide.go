@@ -65,7 +65,8 @@ func (c Caller) Allows(need Need) bool {
 
 // AllowsAnyone reports whether a need is met without a key.
 func (g *Guard) AllowsAnyone(need Need) bool {
-	return need.metByKey(g.maps.Map().Key(cluster.Anonymous))
+	m := g.maps.Map()
+	return need.metByKey(m.Key(cluster.Anonymous)) || need.Namespace != "" && slices.ContainsFunc(m.Publications(need.Namespace), need.metByKey)
 }
 
 // Decide returns nil if the caller may have what it needs. A refusal is the same whether or not that exists.
@@ -185,6 +186,9 @@ func (c Caller) HasInPart(right Right, namespace string) bool {
 
 // Parts returns the grants of the caller's own key for snapshots and folders of a namespace.
 func (c Caller) Parts(namespace string) (parts []*varvepb.Grant) {
+	if c.guard.Open() {
+		return nil
+	}
 	for _, grant := range c.key().GetLimitedGrants() {
 		if grant.Snapshot+grant.Folder != "" && cluster.ScopeOf(grant).Reaches(namespace) {
 			parts = append(parts, grant)
@@ -208,10 +212,14 @@ func verb(right Right) string {
 	return strings.ToLower(right.String())
 }
 
-// Snapshots returns, in order, those of a namespace that the caller has been given by name.
+// Snapshots returns, in order, those of a namespace that the caller has been given by name, or that are published.
 func (c Caller) Snapshots(namespace string) (snapshots []string) {
-	for _, grant := range c.Parts(namespace) {
-		if grant.Snapshot != "" {
+	grants := c.Parts(namespace)
+	for _, record := range c.guard.maps.Map().Publications(namespace) {
+		grants = append(grants, record.LimitedGrants...)
+	}
+	for _, grant := range grants {
+		if grant.Snapshot != "" && grant.Namespace == namespace {
 			snapshots = append(snapshots, grant.Snapshot)
 		}
 	}

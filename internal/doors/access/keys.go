@@ -25,20 +25,18 @@ const (
 	nonceBytes = 16
 	// maxRaces is how often a change is made again because another to the same key came first.
 	maxRaces = 64
+	// The generation of a secret that RotateKey has made is at least this, which no epoch is.
+	rotatedGenerations = 1 << 63
 )
 
 // CreateKey makes a key. Its access key is a hash of the nonce, so that a retry finds it, and yet no admin can have
 // the secret of another's key told again.
 func (g *Guard) CreateKey(ctx context.Context, r *varvepb.CreateKeyRequest) (*varvepb.Key, error) {
-	nonce := r.Nonce
-	if len(nonce) == 0 {
-		nonce = []byte(rand.Text())
-	} else if len(nonce) != nonceBytes {
-		return nil, errs.New(errs.Invalid, "a key's nonce has %d bytes", nonceBytes)
+	nonce, err := settleNonce(r.Nonce)
+	if err != nil {
+		return nil, err
 	}
-	sum := sha256.Sum256(nonce)
-	made := cluster.Granted(&clusterpb.Key{AccessKey: "VK" + base32.StdEncoding.EncodeToString(sum[:])[:18], Name: r.Name, Admin: r.Admin}, r.Grants...)
-	var err error
+	made := cluster.Granted(&clusterpb.Key{AccessKey: accessKeyOf(nonce), Name: r.Name, Admin: r.Admin}, r.Grants...)
 	made.ExpiresUnix, err = g.endOfLife(ctx, r.LifeSeconds)
 	if err != nil {
 		return nil, err
@@ -46,21 +44,42 @@ func (g *Guard) CreateKey(ctx context.Context, r *varvepb.CreateKeyRequest) (*va
 	if err := g.freeName(ctx, r.Name); err != nil {
 		return nil, err
 	}
+	return g.create(ctx, made)
+}
+
+func settleNonce(given []byte) ([]byte, error) {
+	if len(given) == 0 {
+		return []byte(rand.Text()), nil
+	}
+	if len(given) != nonceBytes {
+		return nil, errs.New(errs.Invalid, "a key's nonce has %d bytes", nonceBytes)
+	}
+	return given, nil
+}
+
+func accessKeyOf(nonce []byte) string {
+	sum := sha256.Sum256(nonce)
+	return "VK" + base32.StdEncoding.EncodeToString(sum[:])[:18]
+}
+
+// create tells the secret to a repeat too, unless that has been changed since.
+func (g *Guard) create(ctx context.Context, made *clusterpb.Key) (*varvepb.Key, error) {
 	key, err := g.change(ctx, nil, func(m *cluster.Map) (*clusterpb.Key, error) {
 		earlier := m.Key(made.AccessKey)
-		if earlier != nil && (earlier.Name != made.Name || earlier.Revoked) {
-			return nil, errs.New(errs.Conflict, "the nonce has made another key, or one that has since been revoked")
+		if earlier == nil {
+			made.Secret = firstSecret(m)
+			return made, bind.CheckMeant(ctx, m, cluster.GrantsOf(made)...)
 		}
-		if earlier != nil {
-			return earlier, nil
+		if earlier.Name != made.Name || earlier.Revoked || earlier.Secret.GetGeneration() >= rotatedGenerations {
+			return nil, errs.New(errs.Conflict, "the nonce has made another key, or one that has since been revoked or given a new secret")
 		}
-		made.Secret = firstSecret(m)
-		return made, bind.CheckMeant(ctx, m, r.Grants...)
+		made.Secret = earlier.Secret
+		return earlier, nil
 	})
-	if err == nil {
-		key.SecretKey = g.Secret(key.AccessKey)
+	if err != nil {
+		return key, err
 	}
-	return key, err
+	return key, g.tellSecret(key, made.Secret)
 }
 
 // freeName revokes the key that has a name if it has expired, so that another can take the name.
@@ -82,6 +101,9 @@ func (g *Guard) UpdateKey(ctx context.Context, r *varvepb.UpdateKeyRequest) (*va
 		key, err := find(m.KeyNamed(r.Name), r.Name)
 		if err != nil {
 			return nil, err
+		}
+		if key.Share != nil {
+			return nil, errs.New(errs.Invalid, "%s is a share, whose link is for one snapshot; revoke it, and make another", key.Name)
 		}
 		key = cluster.Granted(key, r.Grants...)
 		return key, cmp.Or(checkTaken(key, r.Grants), bind.CheckMeant(ctx, m, r.Grants...))
@@ -152,9 +174,9 @@ func (g *Guard) SignedOut(accessKey string) int64 {
 // CatchUp brings what this node knows of keys up to the root's, if that answers soon.
 func (g *Guard) CatchUp(ctx context.Context) { g.news.catchUp(ctx) }
 
-// find hides the key of anonymous callers, which only SetPublic changes.
+// find hides the key of anonymous callers, and publications, which have methods of their own.
 func find(key *clusterpb.Key, name string) (*clusterpb.Key, error) {
-	if key.GetAccessKey() == cluster.Anonymous {
+	if key.GetAccessKey() == cluster.Anonymous || cluster.IsPublication(key) {
 		if err := names.CheckKey(name); err != nil {
 			return nil, err
 		}
@@ -179,15 +201,24 @@ func (g *Guard) SetPublic(ctx context.Context, r *varvepb.SetPublicRequest) (*va
 	return &varvepb.SetPublicResponse{}, err
 }
 
+// isHeld tells the keys that somebody holds from the other records.
+func isHeld(key *clusterpb.Key) bool {
+	return !key.Revoked && key.AccessKey != cluster.Anonymous && !cluster.IsPublication(key)
+}
+
 // ListKeys reads the root's keys.
 func (g *Guard) ListKeys(ctx context.Context, _ *varvepb.ListKeysRequest) (*varvepb.ListKeysResponse, error) {
+	return g.listKeys(ctx, func(*clusterpb.Key) bool { return true })
+}
+
+func (g *Guard) listKeys(ctx context.Context, wanted func(*clusterpb.Key) bool) (*varvepb.ListKeysResponse, error) {
 	m, err := g.refresh(ctx)
 	if err != nil {
 		return nil, err
 	}
 	list := &varvepb.ListKeysResponse{}
 	for _, key := range m.Keys() {
-		if !key.Revoked && key.AccessKey != cluster.Anonymous {
+		if isHeld(key) && wanted(key) {
 			list.Keys = append(list.Keys, g.describe(key))
 		}
 	}
@@ -199,7 +230,7 @@ func (g *Guard) ListKeys(ctx context.Context, _ *varvepb.ListKeysRequest) (*varv
 // change, applied twice, so only a look at the map tells what it means.
 func (g *Guard) change(ctx context.Context, seenEpoch *uint64, want func(*cluster.Map) (*clusterpb.Key, error)) (*varvepb.Key, error) {
 	if g.Open() {
-		return nil, errs.New(errs.Invalid, "this cluster runs without a token, so it has no keys and is open to all; start its nodes with --token-file")
+		return nil, errNoToken()
 	}
 	var refused *clusterpb.Key
 	var refusal error
@@ -219,7 +250,7 @@ func (g *Guard) change(ctx context.Context, seenEpoch *uint64, want func(*cluste
 		case cluster.NeedsLevelThree(key) && m.ClusterLevel() < level.Three:
 			return nil, errNeedsUpgrade()
 		}
-		if err := m.CheckUnchanged(max(key.Epoch, m.DeletedAt(key)), seenEpoch); err != nil {
+		if err := m.CheckUnchanged(max(key.Epoch, m.DeletedAt(key), m.KeysForgottenEpoch()), seenEpoch); err != nil {
 			return nil, err
 		}
 		command := &clusterpb.Command{Op: &clusterpb.Command_PutKey{PutKey: key}, SeenEpoch: m.Epoch()}
@@ -240,6 +271,18 @@ func (g *Guard) change(ctx context.Context, seenEpoch *uint64, want func(*cluste
 	return nil, errs.New(errs.Unknown, "the key is being changed by too many at once; it is safe to ask again")
 }
 
+// CheckLevelThree is for work that would be in vain below that.
+func (g *Guard) CheckLevelThree(ctx context.Context) error {
+	if g.Open() {
+		return errNoToken()
+	}
+	m, err := g.refresh(ctx)
+	if err == nil && m.ClusterLevel() < level.Three {
+		return errNeedsUpgrade()
+	}
+	return err
+}
+
 func errNeedsUpgrade() error {
 	return errs.New(errs.Invalid, "this needs level 3, since a gateway of the release before would not obey it; run `varve upgrade finish` first")
 }
@@ -258,5 +301,12 @@ func (g *Guard) describe(key *clusterpb.Key) *varvepb.Key {
 	if accessKey == trust.FirstAccessKey {
 		accessKey = trust.FirstKeyOf(g.maps.Map().ClusterID())
 	}
-	return &varvepb.Key{Name: key.Name, AccessKey: accessKey, Admin: key.Admin, Grants: cluster.GrantsOf(key), ExpiresUnix: key.ExpiresUnix}
+	described := &varvepb.Key{Name: key.Name, AccessKey: accessKey, Admin: key.Admin, Grants: cluster.GrantsOf(key), ExpiresUnix: key.ExpiresUnix}
+	if key.PreviousUntilUnix != 0 && key.PreviousUntilUnix > g.now().Unix() {
+		described.PreviousSecretUntilUnix = key.PreviousUntilUnix
+	}
+	if key.Share.GetMaker() != "" {
+		described.Note, described.SharedBy = key.Share.Note, g.maps.Map().Key(key.Share.Maker).GetName()
+	}
+	return described
 }

@@ -38,7 +38,7 @@ func TestAGatewayOpensNoNamespaceAfterAnHourWithoutTheRootOrARestart(t *testing.
 			return guard
 		}
 		read := func(guard *Guard, accessKey string) error {
-			caller, err := guard.Caller(ctx, accessKey)
+			caller, err := guard.Caller(ctx, guard.proofsOf(accessKey)[0])
 			if err != nil {
 				return err
 			}
@@ -49,7 +49,7 @@ func TestAGatewayOpensNoNamespaceAfterAnHourWithoutTheRootOrARestart(t *testing.
 			for _, accessKey := range []string{"K", "A", cluster.Anonymous, trust.FirstAccessKey} {
 				wantCode(t, read(guard, accessKey), code)
 			}
-			first, err := guard.Caller(ctx, trust.FirstAccessKey)
+			first, err := guard.Caller(ctx, guard.proofsOf(trust.FirstAccessKey)[0])
 			wantCode(t, err, "")
 			wantCode(t, first.MayOperate(), "")
 		}
@@ -60,7 +60,7 @@ func TestAGatewayOpensNoNamespaceAfterAnHourWithoutTheRootOrARestart(t *testing.
 		time.Sleep(54 * time.Minute)
 		expect(guard, "")
 		expect(start(), errs.Unavailable)
-		downloading, err := guard.Caller(ctx, "K")
+		downloading, err := guard.Caller(ctx, guard.proofsOf("K")[0])
 		wantCode(t, err, "")
 
 		time.Sleep(6 * time.Minute)
@@ -86,13 +86,13 @@ func TestOnceTheFirstKeyIsRevokedAnotherAdminCanMendARootThatWaits(t *testing.T)
 		guard := New(authority, root.gateway, root)
 		guard.TrustFor(time.Hour)
 
-		admin, err := guard.Caller(t.Context(), "A")
+		admin, err := guard.Caller(t.Context(), guard.proofsOf("A")[0])
 		if err != nil {
 			t.Fatal(err)
 		}
 		wantCode(t, admin.MayOperate(), "")
 		wantCode(t, admin.May(t.Context(), Read, "tiles"), errs.Unavailable)
-		_, err = guard.Caller(t.Context(), "K")
+		_, err = guard.Caller(t.Context(), guard.proofsOf("K")[0])
 		wantCode(t, err, errs.Unavailable)
 	})
 }

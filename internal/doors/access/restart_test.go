@@ -26,7 +26,7 @@ func TestAGatewayThatRestartsWhileTheRootIsDownTakesKeysOnlyOnceThatIsBack(t *te
 			go guard.KeepWord(ctx)
 			return func() error {
 				time.Sleep(time.Minute)
-				caller, err := guard.Caller(ctx, "K")
+				caller, err := guard.Caller(ctx, guard.proofsOf("K")[0])
 				if err != nil {
 					return err
 				}

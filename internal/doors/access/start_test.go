@@ -31,7 +31,8 @@ func TestAGatewayThatStartsOnAnOldMapTakesNoRevokedKeyWhileTheRootAnswers(t *tes
 		root.gateway.Merge(root.truth.Map().Since(0))
 		root.put(&clusterpb.Key{AccessKey: "K", Name: "lab", Revoked: true})
 		time.Sleep(24 * time.Hour)
-		_, err = New(authority, root.gateway, slowRoot{root}).Caller(t.Context(), "K")
+		guard := New(authority, root.gateway, slowRoot{root})
+		_, err = guard.Caller(t.Context(), guard.proofsOf("K")[0])
 		wantCode(t, err, errs.Denied)
 	})
 }
@@ -79,9 +80,9 @@ func TestAfterARestartWithoutTheRootTheFirstKeyOpensANamespaceOnlyOnAnotherGatew
 				}})
 				go guard.KeepWord(ctx)
 
-				_, err = guard.Caller(ctx, "K")
+				_, err = guard.Caller(ctx, guard.proofsOf("K")[0])
 				wantCode(t, err, errs.Unavailable)
-				admin, err := guard.Caller(ctx, trust.FirstAccessKey)
+				admin, err := guard.Caller(ctx, guard.proofsOf(trust.FirstAccessKey)[0])
 				if wantCode(t, err, ""); c.opensFor > 0 {
 					time.Sleep(c.opensFor - time.Minute)
 					wantCode(t, admin.May(ctx, Read, "tiles"), "")

@@ -54,6 +54,7 @@ type door struct {
 func New(g *gateway.Gateway, f *admin.Fleet, s *salvage.Salvage, guard *access.Guard, log *slog.Logger) http.Handler {
 	d := &door{gateway: g, guard: guard, log: log, commitBytes: admission.NewShares("commits", commitBytesHeld), replies: patient.NewReplies()}
 	d.methods = d.listMethods(f, s)
+	sharing{d, f, &digests{jobs: map[string]*digestJob{}}}.addMethods(d.methods)
 	known := shapeOf(new(varvepb.PublishPart).ProtoReflect().Descriptor())
 	d.bodies.New = func() any {
 		return &parts{Reader: bufio.NewReaderSize(nil, readBufferBytes), arenas: &d.arenas, known: known}
@@ -136,11 +137,12 @@ func methodFor[Req, Resp any, In message[Req], Out message[Resp]](maxBytes int64
 		if err := permit(); err != nil {
 			return err
 		}
-		switch request := any(request).(type) {
-		case inNamespace:
-			d.nameGateways(w, request.GetNamespace())
-		case *varvepb.GetNamespaceRequest:
-			d.nameGateways(w, request.Name)
+		namespace := namespaceOf(request)
+		if namespace != "" {
+			d.nameGateways(w, namespace)
+		}
+		if err := caller.AwaitTurn(ctx, namespace); err != nil {
+			return err
 		}
 		response, err := serve(access.While(ctx, permit), caller, request)
 		if err != nil {
@@ -155,6 +157,7 @@ func methodFor[Req, Resp any, In message[Req], Out message[Resp]](maxBytes int64
 		}
 		contentType, body := encode(wantsBinary(r), response)
 		size := len(body)
+		caller.Charge(namespace, size)
 		err = d.replies.Send(r.Context(), caller.Name(), w, body, func() { beginMessage(w, http.StatusOK, contentType, body) })
 		if files, is := any(request).(*varvepb.ReadFilesRequest); is && err != nil {
 			return d.sendFirstInTurn(access.While(ctx, permit), w, wantsBinary(r), files, size)
@@ -163,10 +166,22 @@ func methodFor[Req, Resp any, In message[Req], Out message[Resp]](maxBytes int64
 	}
 }
 
+func namespaceOf(request any) string {
+	switch request := request.(type) {
+	case *varvepb.ListPublicationsRequest:
+		return "" // Anyone may ask that, and must not learn from the gateways that are named whether the namespace exists.
+	case inNamespace:
+		return request.GetNamespace()
+	case *varvepb.GetNamespaceRequest:
+		return request.Name
+	}
+	return ""
+}
+
 // tellsOfChange picks the replies that must never be refused. Those of the other changes are too small for that.
 func tellsOfChange(response proto.Message) bool {
 	switch response.(type) {
-	case *varvepb.Outcome, *varvepb.Key, *varvepb.Namespace, *varvepb.RemoveNodeResponse, *varvepb.InitResponse,
+	case *varvepb.Outcome, *varvepb.Key, *varvepb.Publication, *varvepb.Namespace, *varvepb.RemoveNodeResponse, *varvepb.InitResponse,
 		*varvepb.RecoverNamespaceResponse, *varvepb.RecoverRootResponse:
 		return true
 	}

@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"context"
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
@@ -36,6 +37,9 @@ func (d *door) getFile(w http.ResponseWriter, r *http.Request, caller access.Cal
 		return err
 	}
 	d.nameGateways(w, namespace)
+	if err := caller.AwaitTurn(r.Context(), namespace); err != nil {
+		return err
+	}
 	if _, _, err := readQuery(r); err != nil {
 		return err
 	}
@@ -58,7 +62,7 @@ func (d *door) getFile(w http.ResponseWriter, r *http.Request, caller access.Cal
 		writeError(w, r, http.StatusRequestedRangeNotSatisfiable, errs.New(errs.Invalid, "the range lies outside the file's %d bytes", download.File.Size))
 		return nil
 	}
-	reply := &fileReply{w: w, download: download, partial: partial, allowed: allowed}
+	reply := &fileReply{w: w, download: download, partial: partial, allowed: allowed, ctx: r.Context(), caller: caller, namespace: namespace}
 	if r.Method == http.MethodGet {
 		err = download.Send(r.Context(), reply)
 	}
@@ -107,6 +111,10 @@ type fileReply struct {
 	partial, started bool
 	// allowed is asked as the bytes go, so that a long download ends with its key.
 	allowed func() error
+	// These pace a reader who has no key.
+	ctx       context.Context
+	caller    access.Caller
+	namespace string
 }
 
 func (f *fileReply) Write(data []byte) (int, error) {
@@ -114,7 +122,7 @@ func (f *fileReply) Write(data []byte) (int, error) {
 		return 0, err
 	}
 	f.start()
-	return patient.WriterUnless(f.w, f.download.Wanted).Write(data)
+	return f.caller.WritePaced(f.ctx, f.namespace, patient.WriterUnless(f.w, f.download.Wanted), data)
 }
 
 func (f *fileReply) start() {

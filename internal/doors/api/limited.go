@@ -80,8 +80,9 @@ func filesReader(ctx context.Context, c access.Caller, r *varvepb.ReadFilesReque
 	if len(r.Paths) == 0 || c.Allows(access.ToRead(r.Namespace, ref, "")) {
 		return c.MayReadAt(ctx, r.Namespace, ref, "")
 	}
-	for _, path := range r.Paths {
-		if err := c.MayReadAt(ctx, r.Namespace, ref, path); err != nil {
+	for i := range r.Paths {
+		// A folder's own name then fails by itself, as no file's, and not the whole request.
+		if err := prefixReader(ctx, c, r.Namespace, ref, &r.Paths[i]); err != nil {
 			return err
 		}
 	}

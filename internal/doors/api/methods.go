@@ -45,7 +45,7 @@ func (d *door) listMethods(f *admin.Fleet, s *salvage.Salvage) map[string]endpoi
 		"UpdateNamespace": method(g.Commits.UpdateNamespace, d.configurer),
 		"DeleteNamespace": method(g.DeleteNamespace, named[*varvepb.DeleteNamespaceRequest](access.Admin)),
 		"SetPublic":       method(deposited(g, w.setPublic), owner),
-		"DeleteSnapshot":  method(g.Commits.DeleteSnapshot, owner),
+		"DeleteSnapshot":  method(d.deleteSnapshot, owner),
 		"Audit":           method(g.Audit, owner),
 
 		"Commit":            d.admitCommit(methodFor(maxCommitBytes, d.commit, partWriter)),

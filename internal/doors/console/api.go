@@ -26,7 +26,7 @@ func (v *visit) request(method, path string, body []byte) *http.Request {
 		r.Header.Set(varvepb.HeaderNamespace, v.Namespace+"="+v.namespaceID)
 	}
 	if v.accessKey != "" {
-		r.SetBasicAuth(v.accessKey, v.guard.Secret(v.accessKey))
+		r.SetBasicAuth(v.accessKey, v.guard.SecretOf(v.proof))
 	}
 	return r
 }

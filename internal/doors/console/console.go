@@ -22,18 +22,20 @@ const maxFormBytes = 8 << 10
 
 // Serves reports whether a request is for a page, or is a browser's for the node's bare address.
 func Serves(r *http.Request) bool {
-	return strings.HasPrefix(r.URL.Path, Prefix) || r.URL.Path == "/_console" || r.URL.Path == "/" && strings.Contains(r.Header.Get("Accept"), "text/html")
+	return strings.HasPrefix(r.URL.Path, Prefix) || ServesDataset(r) || r.URL.Path == "/_console" || r.URL.Path == "/" && strings.Contains(r.Header.Get("Accept"), "text/html")
 }
 
 type door struct {
 	api     http.Handler
 	guard   *access.Guard
 	replies *patient.Replies
+	// manifests has a place for each manifest that is being worked out for a visitor without a key.
+	manifests chan struct{}
 }
 
 // New returns the handler of the requests that Serves picks.
 func New(api http.Handler, guard *access.Guard) http.Handler {
-	d, mux := &door{api: api, guard: guard, replies: patient.NewReplies()}, http.NewServeMux()
+	d, mux := &door{api: api, guard: guard, replies: patient.NewReplies(), manifests: make(chan struct{}, manifestsAtOnce)}, http.NewServeMux()
 	for pattern, serve := range map[string]func(*visit) error{
 		"GET {$}":                 (*visit).home,
 		"GET sign-in":             func(v *visit) error { return v.show("sign-in", nil) },
@@ -58,6 +60,10 @@ func New(api http.Handler, guard *access.Guard) http.Handler {
 	protected := http.NewCrossOriginProtection().Handler(mux)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		patient.LimitLeftovers(w, r)
+		if ServesDataset(r) {
+			d.serveDataset(w, r)
+			return
+		}
 		w.Header().Set("Cache-Control", "no-store")
 		w.Header().Set("X-Content-Type-Options", "nosniff")
 		w.Header().Set("Cross-Origin-Resource-Policy", "same-origin")
@@ -72,6 +78,7 @@ type visit struct {
 	r *http.Request
 	// accessKey is empty unless the visitor has signed in.
 	accessKey string
+	proof     access.Proof
 	// beganUnix is when that was.
 	beganUnix int64
 	// Caller only picks the links and buttons that are shown. It is nil if the key could not be checked.

@@ -74,9 +74,11 @@ func (v *visit) showFailure(name string, err error) {
 	}
 }
 
-func (p page) write(status int) error {
+func (p page) write(status int) error { return p.writeParts(status, "top", p.Name, "bottom") }
+
+func (p page) writeParts(status int, parts ...string) error {
 	var text bytes.Buffer
-	for _, part := range []string{"top", p.Name, "bottom"} {
+	for _, part := range parts {
 		if err := templates().ExecuteTemplate(&text, part, p); err != nil {
 			return err
 		}

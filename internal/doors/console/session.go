@@ -1,6 +1,7 @@
 package console
 
 import (
+	"context"
 	"crypto/hmac"
 	"crypto/sha256"
 	"fmt"
@@ -20,22 +21,28 @@ const (
 )
 
 // session is an end, a key's name and a beginning, signed with the key's secret. So any gateway can check it, none keeps it, and it opens no other door.
-func (d *door) session(accessKey string, beganUnix, untilUnix int64) string {
+func session(secret, accessKey string, beganUnix, untilUnix int64) string {
 	claim := fmt.Sprintf("%d.%s.%d", untilUnix, accessKey, beganUnix)
-	mac := hmac.New(sha256.New, []byte(d.guard.Secret(accessKey)))
+	mac := hmac.New(sha256.New, []byte(secret))
 	mac.Write([]byte("console session " + claim))
 	return fmt.Sprintf("%s.%x", claim, mac.Sum(nil))
 }
 
-// provedKey returns the access key of a session that is sound and has not ended, or else "".
-func (d *door) provedKey(session string, now time.Time) string {
-	until, rest, _ := strings.Cut(session, ".")
+// provedKey returns the proof of a session that is sound and has not ended, or else an anonymous one.
+func (d *door) provedKey(ctx context.Context, given string, now time.Time) access.Proof {
+	until, rest, _ := strings.Cut(given, ".")
 	accessKey, _, _ := strings.Cut(rest, ".")
 	untilUnix, err := strconv.ParseInt(until, 10, 64)
-	if err != nil || now.Unix() >= untilUnix || !hmac.Equal([]byte(session), []byte(d.session(accessKey, began(session), untilUnix))) {
-		return ""
+	if err != nil || now.Unix() >= untilUnix {
+		return access.Proof{}
 	}
-	return accessKey
+	proof, proved := d.guard.Prove(ctx, accessKey, func(secret string) bool {
+		return hmac.Equal([]byte(given), []byte(session(secret, accessKey, began(given), untilUnix)))
+	})
+	if !proved {
+		return access.Proof{}
+	}
+	return proof
 }
 
 // began returns the second in which a session counts as begun. That only orders it with signing out, whose clock may have been far ahead.
@@ -49,12 +56,13 @@ func began(session string) (unix int64) {
 // identify takes the holder of a revoked key, or of a session that was ended, for a stranger, who may sign in again.
 func (v *visit) identify() error {
 	if cookie, err := v.r.Cookie(cookieName); err == nil {
-		v.accessKey = v.provedKey(cookie.Value, time.Now())
+		v.proof = v.provedKey(v.r.Context(), cookie.Value, time.Now())
+		v.accessKey = v.proof.AccessKey()
 		if v.accessKey != "" {
 			v.beganUnix = began(cookie.Value)
 		}
 	}
-	caller, err := v.guard.Caller(v.r.Context(), v.accessKey)
+	caller, err := v.guard.Caller(v.r.Context(), v.proof)
 	if errs.Is(err, errs.Denied) || v.accessKey != "" && v.beganUnix <= v.guard.SignedOut(v.accessKey) {
 		return v.becomeStranger()
 	}
@@ -65,8 +73,8 @@ func (v *visit) identify() error {
 }
 
 func (v *visit) becomeStranger() error {
-	v.accessKey, v.Caller = "", nil
-	caller, err := v.guard.Caller(v.r.Context(), "")
+	v.accessKey, v.proof, v.Caller = "", access.Proof{}, nil
+	caller, err := v.guard.Caller(v.r.Context(), v.proof)
 	if err == nil {
 		v.Caller = &caller
 	}
@@ -75,9 +83,11 @@ func (v *visit) becomeStranger() error {
 
 func (v *visit) signIn() error {
 	accessKey := strings.TrimSpace(v.r.PostForm.Get("access_key"))
-	proof := v.request(http.MethodGet, "", nil)
-	proof.SetBasicAuth(accessKey, strings.TrimSpace(v.r.PostForm.Get("secret_key")))
-	if _, err := v.guard.Basic(proof); err != nil {
+	proof, err := v.guard.ProveSecret(v.r.Context(), accessKey, strings.TrimSpace(v.r.PostForm.Get("secret_key")))
+	if err == nil {
+		_, err = v.guard.Caller(v.r.Context(), proof)
+	}
+	if err != nil {
 		v.showFailure("sign-in", err)
 		return nil
 	}
@@ -88,7 +98,7 @@ func (v *visit) signIn() error {
 	// To wait for that second keeps a key from changing its record more than once in each.
 	beginUnix := v.guard.SignedOut(accessKey) + 1
 	time.Sleep(min(time.Until(time.Unix(beginUnix, 0)), time.Second))
-	v.setSession(v.session(accessKey, beginUnix, time.Now().Add(sessionLife).Unix()), sessionLife)
+	v.setSession(session(v.guard.SecretOf(proof), accessKey, beginUnix, time.Now().Add(sessionLife).Unix()), sessionLife)
 	return v.redirect(v.Next())
 }
 

@@ -10,15 +10,15 @@ import (
 
 func TestASessionEndsAndCannotBeAltered(t *testing.T) {
 	d := &door{guard: access.New(nil, nil, nil)}
-	session := d.session("VKONE", 7, 1000)
-	if key := d.provedKey(session, time.Unix(999, 0)); key != "VKONE" {
+	sound := session("", "VKONE", 7, 1000)
+	if key := d.provedKey(t.Context(), sound, time.Unix(999, 0)).AccessKey(); key != "VKONE" {
 		t.Errorf("a sound session proves %q", key)
 	}
-	if key := d.provedKey(session, time.Unix(1000, 0)); key != "" {
+	if key := d.provedKey(t.Context(), sound, time.Unix(1000, 0)).AccessKey(); key != "" {
 		t.Errorf("a session that has ended proves %q", key)
 	}
-	for _, forged := range []string{"", "1000.VKONE", "1000.VKONE.", "1" + session, strings.Replace(session, "ONE", "TWO", 1), strings.Replace(session, ".7.", ".8.", 1)} {
-		if key := d.provedKey(forged, time.Unix(999, 0)); key != "" {
+	for _, forged := range []string{"", "1000.VKONE", "1000.VKONE.", "1" + sound, strings.Replace(sound, "ONE", "TWO", 1), strings.Replace(sound, ".7.", ".8.", 1)} {
+		if key := d.provedKey(t.Context(), forged, time.Unix(999, 0)).AccessKey(); key != "" {
 			t.Errorf("%q proves %q", forged, key)
 		}
 	}

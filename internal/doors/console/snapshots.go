@@ -3,7 +3,6 @@ package console
 import (
 	"cmp"
 	"io"
-	"iter"
 	"net/http"
 	"strconv"
 	"strings"
@@ -11,14 +10,22 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/cite"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/names"
+	"github.com/tidewater-imaging/varve/internal/doors/access"
 	"github.com/tidewater-imaging/varve/internal/doors/patient"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
+
+const manifestsAtOnce = 4
 
 func (v *visit) snapshots() error {
 	snapshots, err := call[varvepb.ListSnapshotsResponse](v, "ListSnapshots", &varvepb.ListSnapshotsRequest{Namespace: v.Namespace, From: v.Value("page")})
 	if err != nil {
 		return err
+	}
+	// A key for some snapshots sees neither the branches nor the newest version.
+	if !v.Whole() {
+		return v.show("snapshots", snapshotsPage{ListSnapshotsResponse: snapshots})
 	}
 	branches, err := call[varvepb.ListTransactionsResponse](v, "ListTransactions", &varvepb.ListTransactionsRequest{Namespace: v.Namespace, Branches: true})
 	if err != nil {
@@ -29,11 +36,34 @@ func (v *visit) snapshots() error {
 	if err != nil {
 		return err
 	}
-	return v.show("snapshots", struct {
-		*varvepb.ListSnapshotsResponse
-		Branches []*varvepb.Transaction
-		Newest   uint64
-	}{snapshots, branches.Transactions, newest.At})
+	return v.show("snapshots", snapshotsPage{snapshots, branches.Transactions, newest.At})
+}
+
+type snapshotsPage struct {
+	*varvepb.ListSnapshotsResponse
+	Branches []*varvepb.Transaction
+	Newest   uint64
+}
+
+// Whole reports whether the visitor may read all of the namespace.
+func (v *visit) Whole() bool { return v.Caller != nil && v.Caller.Sees(v.Namespace) }
+
+// Published returns the path of a snapshot's public page, or "" if it has none.
+func (v *visit) Published(snapshot string) string {
+	if v.guard.Publication(v.Namespace, snapshot) == nil {
+		return ""
+	}
+	return access.PublicationPrefix + v.Namespace + "/" + snapshot + "/"
+}
+
+// Parts returns the links to what a limited key opens in a namespace.
+func (v *visit) Parts(namespace string) (parts []crumb) {
+	there := visit{Namespace: namespace}
+	for _, grant := range v.Caller.Parts(namespace) {
+		scope := names.Scope{Namespace: namespace, Snapshot: grant.Snapshot, Folder: grant.Folder}
+		parts = append(parts, crumb{scope.String(), there.Link("files", "at", grant.Snapshot, "path", grant.Folder)})
+	}
+	return parts
 }
 
 func (v *visit) pin() error {
@@ -46,39 +76,63 @@ func (v *visit) pin() error {
 }
 
 func (v *visit) cite() error {
-	cited, err := v.findSnapshot()
-	if err == nil {
-		err = cited.WriteManifest(io.Discard, v.citedFiles())
-	}
+	cited, _, err := v.citation()
 	if err != nil {
 		return err
 	}
 	return v.show("cite", cited)
 }
 
-func (v *visit) manifest() error {
+// citation also returns the length of the manifest. It lists the files unless the snapshot is published, which has done that once.
+func (v *visit) citation() (_ *cite.Citation, manifestBytes uint64, _ error) {
 	cited, err := v.findSnapshot()
+	if err != nil {
+		return nil, 0, err
+	}
+	if published := v.guard.Publication(v.Namespace, v.Ref); published != nil && published.Version == cited.Version {
+		return cite.OfPublication(published), published.ManifestBytes, nil
+	}
+	release, err := v.takeManifestTurn()
+	if err != nil {
+		return nil, 0, err
+	}
+	defer release()
+	var length cite.Length
+	err = v.writeManifest(cited, &length)
+	return cited, uint64(length), err
+}
+
+// takeManifestTurn bounds the listings that strangers can have a gateway make.
+func (v *visit) takeManifestTurn() (release func(), _ error) {
+	if v.accessKey != "" {
+		return func() {}, nil
+	}
+	select {
+	case v.manifests <- struct{}{}:
+		return func() { <-v.manifests }, nil
+	case <-v.r.Context().Done():
+	case <-time.After(retryFor):
+	}
+	return nil, errs.New(errs.Overloaded, "too many manifests are being fetched without an access key; try again shortly")
+}
+
+func (v *visit) manifest() error {
+	cited, length, err := v.citation()
 	if err != nil {
 		return err
 	}
-	// A part must not pass for the whole. Under HTTP/1.0, which proxies speak, only its length shows that it is one.
-	var length byteCount
-	if err := cited.WriteManifest(&length, v.citedFiles()); err != nil {
+	release, err := v.takeManifestTurn()
+	if err != nil {
 		return err
 	}
+	defer release()
 	v.attach(v.Ref+".manifest", "")
-	v.w.Header().Set("Content-Length", strconv.FormatInt(int64(length), 10))
-	if cited.WriteManifest(patient.Writer(v.w), v.citedFiles()) != nil {
+	// A part must not pass for the whole. Under HTTP/1.0, which proxies speak, only its length shows that it is one.
+	v.w.Header().Set("Content-Length", strconv.FormatUint(length, 10))
+	if v.r.Method != http.MethodHead && v.writeManifest(cited, patient.Writer(v.w)) != nil {
 		panic(http.ErrAbortHandler)
 	}
 	return nil
-}
-
-type byteCount int64
-
-func (c *byteCount) Write(data []byte) (int, error) {
-	*c += byteCount(len(data))
-	return len(data), nil
 }
 
 func (v *visit) findSnapshot() (*cite.Citation, error) {
@@ -97,34 +151,21 @@ func (v *visit) findSnapshot() (*cite.Citation, error) {
 	}, nil
 }
 
-func (v *visit) citedFiles() iter.Seq2[cite.File, error] {
-	return func(yield func(cite.File, error) bool) {
-		request := &varvepb.ListRequest{Namespace: v.Namespace, Ref: v.Ref, Recursive: true, Blocks: true}
-		release := func() {}
-		defer func() { release() }()
-		for {
-			list, err := call[varvepb.ListResponse](v, "List", request)
-			if release(); err == nil {
-				// The page stays in memory for as long as the visitor takes over its lines.
-				release, err = v.replies.Hold(v.r.Context(), v.accessKey, list.SizeVT())
-			}
-			if err != nil {
-				release = func() {}
-				yield(cite.File{}, err)
-				return
-			}
-			for _, listed := range list.Files {
-				file := cite.File{Path: listed.Path, Size: int64(listed.Size)}
-				for _, b := range listed.Blocks {
-					file.Blocks = append(file.Blocks, cite.Block{SHA256: b.Sha256, Size: int64(b.Size)})
-				}
-				if !yield(file, nil) {
-					return
-				}
-			}
-			if request.From = list.Next; len(list.Next) == 0 {
-				return
-			}
+func (v *visit) writeManifest(cited *cite.Citation, w io.Writer) error {
+	release := func() {}
+	defer func() { release() }()
+	return cited.WriteManifest(w, cite.Listed(v.Namespace, v.Ref, func(request *varvepb.ListRequest) (*varvepb.ListResponse, error) {
+		release()
+		release = func() {}
+		page, err := call[varvepb.ListResponse](v, "List", request)
+		if err != nil {
+			return nil, err
 		}
-	}
+		// The page stays in memory for as long as the visitor takes over its lines.
+		held, err := v.replies.Hold(v.r.Context(), v.accessKey, page.SizeVT())
+		if err == nil {
+			release = held
+		}
+		return page, err
+	}))
 }

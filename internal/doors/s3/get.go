@@ -177,7 +177,7 @@ func (o *objectReply) Write(data []byte) (int, error) {
 		return 0, err
 	}
 	o.start()
-	return patient.WriterUnless(o.w, o.download.Wanted).Write(data)
+	return o.caller.WritePaced(o.ctx, o.namespace, patient.WriterUnless(o.w, o.download.Wanted), data)
 }
 
 func (o *objectReply) start() {

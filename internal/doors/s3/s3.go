@@ -103,6 +103,7 @@ type request struct {
 	caller access.Caller
 	// writer is set for an operation that needs the right to write.
 	writer access.Writer
+	proof  access.Proof
 	signed signature
 	// incoming is the body as it comes off the wire, once that has been opened.
 	incoming *patient.Reader
@@ -184,8 +185,11 @@ func (r *request) authorize(op *operation) error {
 	case !r.named():
 		return r.errNoBucket()
 	}
-	if err := allowed(); err != nil || op.right == access.Read {
+	if err := allowed(); err != nil {
 		return err
+	}
+	if op.right == access.Read {
+		return r.caller.AwaitTurn(ctx, r.namespace)
 	}
 	r.writer, r.mayFence = r.caller.WriterIn(r.namespace), op.publishes()
 	if r.ref == "" || names.IsTransaction(r.ref) {

@@ -70,7 +70,7 @@ func (r *request) authenticate() (err error) {
 	if err != nil {
 		return err
 	}
-	r.caller, err = r.guard.Caller(r.ctx, accessKey)
+	r.caller, err = r.guard.Caller(r.ctx, r.proof)
 	if errs.Is(err, errs.Denied) && accessKey != "" {
 		return s3err.GetInvalidAccessKeyIdErr(accessKey)
 	} else if err != nil {
@@ -96,12 +96,26 @@ func (r *request) checkHeaderSignature(header string) (accessKey string, err err
 	if payload == "" {
 		return "", s3err.GetAPIError(s3err.ErrMissingContentSha256)
 	}
-	s.key = r.signingKey(s.AuthData)
-	s.canonical, err = utils.CheckValidSignature(r.view, s.AuthData, s.key, payload, s.at.UTC(), r.ContentLength)
-	if err != nil && r.viewTabsAsSpaces() {
+	err = r.prove(s.Access, func(secret string) (err error) {
+		s.key = signingKey(secret, s.AuthData)
 		s.canonical, err = utils.CheckValidSignature(r.view, s.AuthData, s.key, payload, s.at.UTC(), r.ContentLength)
-	}
+		return err
+	})
 	return s.Access, cmp.Or(err, checkTime(s.at), r.checkAge(s.at))
+}
+
+// prove finds the secret of an access key by which a signature passes its check.
+func (r *request) prove(accessKey string, check func(secret string) error) error {
+	var wrong error = s3err.GetInvalidAccessKeyIdErr(accessKey)
+	shows := func(secret string) bool {
+		wrong = check(secret)
+		return wrong == nil
+	}
+	r.proof, _ = r.guard.Prove(r.ctx, accessKey, shows) // `wrong` says more.
+	if wrong != nil && r.viewTabsAsSpaces() {
+		r.proof, _ = r.guard.Prove(r.ctx, accessKey, shows)
+	}
+	return wrong
 }
 
 // viewTabsAsSpaces reports whether any header has a tab. Some SDKs sign that as it is, and others, such as botocore, as a space.
@@ -160,10 +174,9 @@ func (r *request) checkPresignature() (accessKey string, err error) {
 	if time.Until(at) > 0 {
 		err = checkTime(at)
 	}
-	wrong := utils.CheckPresignedSignature(r.view, auth, r.signingKey(auth))
-	if wrong != nil && r.viewTabsAsSpaces() {
-		wrong = utils.CheckPresignedSignature(r.view, auth, r.signingKey(auth))
-	}
+	wrong := r.prove(auth.Access, func(secret string) error {
+		return utils.CheckPresignedSignature(r.view, auth, signingKey(secret, auth))
+	})
 	if err = cmp.Or(wrong, err); err != nil {
 		return "", err
 	}
@@ -172,9 +185,9 @@ func (r *request) checkPresignature() (accessKey string, err error) {
 }
 
 // signingKey is the one step of the signature that the library keeps to itself.
-func (r *request) signingKey(auth utils.AuthData) []byte {
+func signingKey(secret string, auth utils.AuthData) []byte {
 	const dayBytes = len("20060102")
-	key := []byte("AWS4" + r.guard.Secret(auth.Access))
+	key := []byte("AWS4" + secret)
 	for _, scope := range []string{auth.Date[:dayBytes], auth.Region, "s3", "aws4_request"} {
 		mac := hmac.New(sha256.New, key)
 		mac.Write([]byte(scope))

@@ -37,9 +37,13 @@ func (r *request) checkOldPresignature() (accessKey string, err error) {
 			return "", s3err.GetAPIError(s3err.ErrSignatureDoesNotMatch)
 		}
 	}
-	mac := hmac.New(sha1.New, []byte(r.guard.Secret(accessKey)))
-	mac.Write([]byte(r.oldStringToSign(until)))
-	if !hmac.Equal([]byte(base64.StdEncoding.EncodeToString(mac.Sum(nil))), []byte(signature)) {
+	var proved bool
+	r.proof, proved = r.guard.Prove(r.ctx, accessKey, func(secret string) bool {
+		mac := hmac.New(sha1.New, []byte(secret))
+		mac.Write([]byte(r.oldStringToSign(until)))
+		return hmac.Equal([]byte(base64.StdEncoding.EncodeToString(mac.Sum(nil))), []byte(signature))
+	})
+	if !proved {
 		return "", s3err.GetAPIError(s3err.ErrSignatureDoesNotMatch)
 	}
 	// Nothing shows whether the URL was made with a prefix, which its holder has then left out.

@@ -174,7 +174,7 @@ func (s *Salvage) refoundRoot(ctx context.Context, begin *clusterpb.BeginEra) (*
 func describeRoot(m *cluster.Map, found findings, survivor finding) *varvepb.RecoverRootResponse {
 	response := &varvepb.RecoverRootResponse{Survivor: survivor.node.Name, Silent: found.where(silent).names()}
 	for _, key := range m.Keys() {
-		if !key.Revoked && key.AccessKey != cluster.Anonymous {
+		if !key.Revoked && key.AccessKey != cluster.Anonymous && !cluster.IsPublication(key) {
 			response.Keys++
 		}
 	}

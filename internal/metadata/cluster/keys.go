@@ -73,7 +73,9 @@ func (m *Map) putKeys(changed []*clusterpb.Key) {
 // The anonymous key is always among them, so that its epoch moves, and a late command cannot make that name public.
 func (m *Map) withoutGrants(namespace string) (changed []*clusterpb.Key) {
 	for _, key := range m.keys {
-		if hasGrantIn(key, namespace) || key.AccessKey == Anonymous {
+		if key.Share != nil && hasGrantIn(key, namespace) {
+			changed = append(changed, Revoked(key))
+		} else if hasGrantIn(key, namespace) || key.AccessKey == Anonymous {
 			changed = append(changed, Granted(key, &varvepb.Grant{Namespace: namespace}))
 		}
 	}
@@ -118,18 +120,21 @@ func (m *Machine) putKey(batch *tables.Batch, key *clusterpb.Key, seenEpoch uint
 	case old.GetAdmin() && !key.Admin && !slices.ContainsFunc(m.state.keys, func(k *clusterpb.Key) bool { return k.Admin && k != old }):
 		return errs.New(errs.Conflict, "%s is the last admin key; create another first", key.Name)
 	}
+	if err := m.checkShared(key, nowUnix); err != nil {
+		return err
+	}
 	grows := !key.Revoked && key.SizeVT() > old.SizeVT()
 	if grows && bytesOfKeys(m.state.keys)-old.SizeVT()+key.SizeVT()+keyOverheadBytes > maxKeysBytes {
 		return m.putWhenFull(batch, key, nowUnix)
 	}
-	m.change(batch, &clusterpb.Delta{Keys: []*clusterpb.Key{key}})
+	m.change(batch, &clusterpb.Delta{Keys: m.state.withEndedShares(key)})
 	return nil
 }
 
 func (m *Machine) putWhenFull(batch *tables.Batch, key *clusterpb.Key, nowUnix int64) *errs.Error {
 	const remedy = "; revoke keys or take rights away to make room"
 	switch {
-	case m.putInPlaceOfSpentKeys(batch, key, nowUnix, maxKeysBytes):
+	case m.putInPlaceOfSpentKeys(batch, key, nowUnix):
 		return nil
 	case m.state.level < level.Three:
 		return m.neverFits(remedy, "the cluster's keys, revoked ones included, have taken all %d bytes that they may", maxKeysBytes)

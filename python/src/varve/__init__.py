@@ -26,14 +26,15 @@ from .errors import (
     VarveError,
 )
 from .records import Branch, Difference, File, LogEntry, Namespace, Outcome, Snapshot, Usage
+from .sharing import Publication, Share
 from .transactions import OnConflict, Transaction
 from .transfers import Progress
 
 __all__ = [
     "ABSENT", "Address", "AlreadyCommitted", "Branch", "Change", "Client", "Config", "Conflict", "Content", "Copy", "Damaged",
     "Delete", "Denied", "Difference", "File", "Full", "Invalid", "LogEntry", "Namespace", "NoSuchFile", "NotFound", "OnConflict",
-    "Outcome", "Overloaded", "Pending", "Progress", "Put", "Restore", "Snapshot", "Transaction", "Unavailable", "Unknown",
-    "Usage", "VarveError", "transaction",
+    "Outcome", "Overloaded", "Pending", "Progress", "Publication", "Put", "Restore", "Share", "Snapshot", "Transaction",
+    "Unavailable", "Unknown", "Usage", "VarveError", "transaction",
 ]  # fmt: skip
 
 

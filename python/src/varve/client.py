@@ -12,20 +12,20 @@ from ._leases import begin
 from ._publish import commit_options
 from ._reading import Where
 from ._session import Message, Session
-from ._writing import Writing
 from .address import Address
 from .config import Config
 from .errors import Conflict, Invalid
 from .records import Namespace, Outcome, Snapshot
+from .sharing import Sharing
 from .transactions import OnConflict, Transaction
 
 
-class Client(Writing):
+class Client(Sharing):
     """Speaks to one cluster, and fails over, retries and backs off by itself.
 
     Threads may share it, it goes on working after a fork, and it can be pickled (with its secret).
     A write that raises any VarveError but Unknown was not applied, and never will be.
-    Its methods that read files are those of Reading, and those that write them are Writing's.
+    Its methods that read files are those of Reading, those that write them Writing's, and those that share Sharing's.
     """
 
     def __init__(self, config: Config | str | os.PathLike[str] | None = None, *, endpoints: Sequence[str] = ()) -> None:
