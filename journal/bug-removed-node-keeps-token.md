@@ -1,6 +1,6 @@
 # A removed machine can work out every key's secret
 
-Found by: a reader (a model) of the limits. It is open. No fix was built, since none is possible while the token stays.
+Found by: a reader (a model) of the limits. No fix is possible while the token stays, so it is closed by [changing the token with no stop](433-rotating-secrets.md).
 
 **Cause.** Secrets, and the certificates by which nodes know each other, all derive from the token.
 
@@ -10,6 +10,6 @@ That holds for any secret that the cluster makes after the removal. A random sal
 
 So only something that an operator gives to each remaining machine, outside its data disk, can tell the two apart. That is a new token, and [changing it](../docs/security.md#the-token) does shut the machine out.
 
-**What could be better.** The change stops the cluster. A token that rolls, with two valid for a time, would spare that stop, and leave the door just as open until an operator had rolled it.
+**The fix.** That change used to stop the cluster. The token now rolls, with two valid for a time. The door stays open until an operator has rolled it.
 
-**Test.** `TestARemovedMachineCannotWorkOutTheSecretOfALaterKey` is expected to fail.
+**Test.** `TestARemovedMachineCannotWorkOutTheSecretOfALaterKey` used to be expected to fail, with no change of the token. It now makes one, and then tries the old token on every door.

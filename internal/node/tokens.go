@@ -26,9 +26,13 @@ func (c *Config) followTokens(ctx context.Context) (stop func()) {
 // rereadTokens acts only on what it has read twice, since a file that is still being copied may seem to have lost its next token.
 func (c *Config) rereadTokens(ctx context.Context) {
 	last, taken := [2]trust.Token{c.Token, c.NextToken}, [2]trust.Token{c.Token, c.NextToken}
-	for ctx.Err() == nil {
+	for unreadable := false; ctx.Err() == nil; {
 		background.Sleep(ctx, rereadTokensEvery)
 		token, next, err := c.ReadTokens()
+		if err != nil && !unreadable {
+			c.Log.Warn("the token's file cannot be read again, and the node goes on as it was", "error", err)
+		}
+		unreadable = err != nil
 		read := [2]trust.Token{token, next}
 		if err == nil && read == last && read != taken {
 			c.takeTokens(token, next)

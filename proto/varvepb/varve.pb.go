@@ -142,7 +142,7 @@ func (x EndedBranch_Role) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use EndedBranch_Role.Descriptor instead.
 func (EndedBranch_Role) EnumDescriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{114, 0}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{127, 0}
 }
 
 type Deletion_Scope int32
@@ -194,7 +194,7 @@ func (x Deletion_Scope) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Deletion_Scope.Descriptor instead.
 func (Deletion_Scope) EnumDescriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{116, 0}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{129, 0}
 }
 
 type Failure struct {
@@ -992,10 +992,19 @@ type Key struct {
 	Admin bool `protobuf:"varint,4,opt,name=admin,proto3" json:"admin,omitempty"`
 	// In the order of their namespaces.
 	Grants []*Grant `protobuf:"bytes,5,rep,name=grants,proto3" json:"grants,omitempty"`
-	// Always empty: while a gateway has not heard of a revocation, RevokeKey answers with an Error that names it.
+	// From RotateKey: the gateways that have not heard, and go on taking the previous secret. RevokeKey names them in an Error instead.
 	UnheardBy []string `protobuf:"bytes,215,rep,name=unheard_by,json=unheardBy,proto3" json:"unheard_by,omitempty"`
 	// The first second at which it no longer works, or 0.
-	ExpiresUnix   int64 `protobuf:"varint,175,opt,name=expires_unix,json=expiresUnix,proto3" json:"expires_unix,omitempty"`
+	ExpiresUnix int64 `protobuf:"varint,175,opt,name=expires_unix,json=expiresUnix,proto3" json:"expires_unix,omitempty"`
+	// For a share: what its maker noted, and the name of that one's key.
+	Note     string `protobuf:"bytes,176,opt,name=note,proto3" json:"note,omitempty"`
+	SharedBy string `protobuf:"bytes,177,opt,name=shared_by,json=sharedBy,proto3" json:"shared_by,omitempty"`
+	// A share's link. It is told with the secret, and is as secret.
+	Url string `protobuf:"bytes,178,opt,name=url,proto3" json:"url,omitempty"`
+	// Until this second its previous secret works too.
+	PreviousSecretUntilUnix int64 `protobuf:"varint,179,opt,name=previous_secret_until_unix,json=previousSecretUntilUnix,proto3" json:"previous_secret_until_unix,omitempty"`
+	// Told with the secret while the token is being changed: the certificates of both authorities, in PEM.
+	Authorities   string `protobuf:"bytes,180,opt,name=authorities,proto3" json:"authorities,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1077,6 +1086,41 @@ func (x *Key) GetExpiresUnix() int64 {
 		return x.ExpiresUnix
 	}
 	return 0
+}
+
+func (x *Key) GetNote() string {
+	if x != nil {
+		return x.Note
+	}
+	return ""
+}
+
+func (x *Key) GetSharedBy() string {
+	if x != nil {
+		return x.SharedBy
+	}
+	return ""
+}
+
+func (x *Key) GetUrl() string {
+	if x != nil {
+		return x.Url
+	}
+	return ""
+}
+
+func (x *Key) GetPreviousSecretUntilUnix() int64 {
+	if x != nil {
+		return x.PreviousSecretUntilUnix
+	}
+	return 0
+}
+
+func (x *Key) GetAuthorities() string {
+	if x != nil {
+		return x.Authorities
+	}
+	return ""
 }
 
 type CreateKeyRequest struct {
@@ -1451,6 +1495,848 @@ func (*SetPublicResponse) Descriptor() ([]byte, []int) {
 	return file_varvepb_varve_proto_rawDescGZIP(), []int{18}
 }
 
+type RotateKeyRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// For how long the present secret goes on working.
+	OverlapSeconds uint64 `protobuf:"varint,2,opt,name=overlap_seconds,json=overlapSeconds,proto3" json:"overlap_seconds,omitempty"`
+	// As in CreateKeyRequest.
+	Nonce []byte `protobuf:"bytes,3,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// As in DrainNodeRequest.
+	SeenEpoch     *uint64 `protobuf:"varint,100,opt,name=seen_epoch,json=seenEpoch,proto3,oneof" json:"seen_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RotateKeyRequest) Reset() {
+	*x = RotateKeyRequest{}
+	mi := &file_varvepb_varve_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RotateKeyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RotateKeyRequest) ProtoMessage() {}
+
+func (x *RotateKeyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_varvepb_varve_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RotateKeyRequest.ProtoReflect.Descriptor instead.
+func (*RotateKeyRequest) Descriptor() ([]byte, []int) {
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *RotateKeyRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *RotateKeyRequest) GetOverlapSeconds() uint64 {
+	if x != nil {
+		return x.OverlapSeconds
+	}
+	return 0
+}
+
+func (x *RotateKeyRequest) GetNonce() []byte {
+	if x != nil {
+		return x.Nonce
+	}
+	return nil
+}
+
+func (x *RotateKeyRequest) GetSeenEpoch() uint64 {
+	if x != nil && x.SeenEpoch != nil {
+		return *x.SeenEpoch
+	}
+	return 0
+}
+
+type RotateTokenRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The ID of the next token, which is public: it is in the name of its certificate authority. If it is empty, only the level is checked.
+	TokenId       string `protobuf:"bytes,1,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RotateTokenRequest) Reset() {
+	*x = RotateTokenRequest{}
+	mi := &file_varvepb_varve_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RotateTokenRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RotateTokenRequest) ProtoMessage() {}
+
+func (x *RotateTokenRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_varvepb_varve_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RotateTokenRequest.ProtoReflect.Descriptor instead.
+func (*RotateTokenRequest) Descriptor() ([]byte, []int) {
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *RotateTokenRequest) GetTokenId() string {
+	if x != nil {
+		return x.TokenId
+	}
+	return ""
+}
+
+type TokenRotation struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Nodes that do not hold the next token, or do not answer.
+	NodesWithoutNext []string `protobuf:"bytes,1,rep,name=nodes_without_next,json=nodesWithoutNext,proto3" json:"nodes_without_next,omitempty"`
+	// Nodes that take another token too, or do not answer.
+	NodesWithOld []string `protobuf:"bytes,2,rep,name=nodes_with_old,json=nodesWithOld,proto3" json:"nodes_with_old,omitempty"`
+	// Access keys whose secrets follow from the old token, and end with it.
+	KeysOnOld     []string `protobuf:"bytes,3,rep,name=keys_on_old,json=keysOnOld,proto3" json:"keys_on_old,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TokenRotation) Reset() {
+	*x = TokenRotation{}
+	mi := &file_varvepb_varve_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TokenRotation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TokenRotation) ProtoMessage() {}
+
+func (x *TokenRotation) ProtoReflect() protoreflect.Message {
+	mi := &file_varvepb_varve_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TokenRotation.ProtoReflect.Descriptor instead.
+func (*TokenRotation) Descriptor() ([]byte, []int) {
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *TokenRotation) GetNodesWithoutNext() []string {
+	if x != nil {
+		return x.NodesWithoutNext
+	}
+	return nil
+}
+
+func (x *TokenRotation) GetNodesWithOld() []string {
+	if x != nil {
+		return x.NodesWithOld
+	}
+	return nil
+}
+
+func (x *TokenRotation) GetKeysOnOld() []string {
+	if x != nil {
+		return x.KeysOnOld
+	}
+	return nil
+}
+
+type CreateShareRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Namespace string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	Snapshot  string                 `protobuf:"bytes,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	// If set, only this folder of the snapshot. It ends in "/".
+	Folder string `protobuf:"bytes,3,opt,name=folder,proto3" json:"folder,omitempty"`
+	// It must be above 0.
+	LifeSeconds uint64 `protobuf:"varint,4,opt,name=life_seconds,json=lifeSeconds,proto3" json:"life_seconds,omitempty"`
+	// For whom it is, say. Only the namespace's admins see it.
+	Note string `protobuf:"bytes,5,opt,name=note,proto3" json:"note,omitempty"`
+	// As in CreateKeyRequest.
+	Nonce         []byte `protobuf:"bytes,6,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CreateShareRequest) Reset() {
+	*x = CreateShareRequest{}
+	mi := &file_varvepb_varve_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CreateShareRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CreateShareRequest) ProtoMessage() {}
+
+func (x *CreateShareRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_varvepb_varve_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CreateShareRequest.ProtoReflect.Descriptor instead.
+func (*CreateShareRequest) Descriptor() ([]byte, []int) {
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *CreateShareRequest) GetNamespace() string {
+	if x != nil {
+		return x.Namespace
+	}
+	return ""
+}
+
+func (x *CreateShareRequest) GetSnapshot() string {
+	if x != nil {
+		return x.Snapshot
+	}
+	return ""
+}
+
+func (x *CreateShareRequest) GetFolder() string {
+	if x != nil {
+		return x.Folder
+	}
+	return ""
+}
+
+func (x *CreateShareRequest) GetLifeSeconds() uint64 {
+	if x != nil {
+		return x.LifeSeconds
+	}
+	return 0
+}
+
+func (x *CreateShareRequest) GetNote() string {
+	if x != nil {
+		return x.Note
+	}
+	return ""
+}
+
+func (x *CreateShareRequest) GetNonce() []byte {
+	if x != nil {
+		return x.Nonce
+	}
+	return nil
+}
+
+type ListSharesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Namespace     string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListSharesRequest) Reset() {
+	*x = ListSharesRequest{}
+	mi := &file_varvepb_varve_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListSharesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListSharesRequest) ProtoMessage() {}
+
+func (x *ListSharesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_varvepb_varve_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListSharesRequest.ProtoReflect.Descriptor instead.
+func (*ListSharesRequest) Descriptor() ([]byte, []int) {
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *ListSharesRequest) GetNamespace() string {
+	if x != nil {
+		return x.Namespace
+	}
+	return ""
+}
+
+type RevokeShareRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Namespace     string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevokeShareRequest) Reset() {
+	*x = RevokeShareRequest{}
+	mi := &file_varvepb_varve_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevokeShareRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevokeShareRequest) ProtoMessage() {}
+
+func (x *RevokeShareRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_varvepb_varve_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevokeShareRequest.ProtoReflect.Descriptor instead.
+func (*RevokeShareRequest) Descriptor() ([]byte, []int) {
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *RevokeShareRequest) GetNamespace() string {
+	if x != nil {
+		return x.Namespace
+	}
+	return ""
+}
+
+func (x *RevokeShareRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+// Credits are what a publication's page and citation say of it.
+type Credits struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Title    string                 `protobuf:"bytes,1,opt,name=title,proto3" json:"title,omitempty"`
+	Creators []string               `protobuf:"bytes,2,rep,name=creators,proto3" json:"creators,omitempty"`
+	// An SPDX identifier, such as CC-BY-4.0.
+	License string `protobuf:"bytes,3,opt,name=license,proto3" json:"license,omitempty"`
+	// Such as 10.5281/zenodo.123.
+	Doi           string `protobuf:"bytes,4,opt,name=doi,proto3" json:"doi,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Credits) Reset() {
+	*x = Credits{}
+	mi := &file_varvepb_varve_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Credits) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Credits) ProtoMessage() {}
+
+func (x *Credits) ProtoReflect() protoreflect.Message {
+	mi := &file_varvepb_varve_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Credits.ProtoReflect.Descriptor instead.
+func (*Credits) Descriptor() ([]byte, []int) {
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *Credits) GetTitle() string {
+	if x != nil {
+		return x.Title
+	}
+	return ""
+}
+
+func (x *Credits) GetCreators() []string {
+	if x != nil {
+		return x.Creators
+	}
+	return nil
+}
+
+func (x *Credits) GetLicense() string {
+	if x != nil {
+		return x.License
+	}
+	return ""
+}
+
+func (x *Credits) GetDoi() string {
+	if x != nil {
+		return x.Doi
+	}
+	return ""
+}
+
+type Publication struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Namespace string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	Snapshot  string                 `protobuf:"bytes,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	Credits   *Credits               `protobuf:"bytes,3,opt,name=credits,proto3" json:"credits,omitempty"`
+	// The address of its page.
+	Url             string `protobuf:"bytes,4,opt,name=url,proto3" json:"url,omitempty"`
+	Version         uint64 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`
+	CommittedUnixMs int64  `protobuf:"varint,6,opt,name=committed_unix_ms,json=committedUnixMs,proto3" json:"committed_unix_ms,omitempty"`
+	PublishedUnixMs int64  `protobuf:"varint,7,opt,name=published_unix_ms,json=publishedUnixMs,proto3" json:"published_unix_ms,omitempty"`
+	Files           uint64 `protobuf:"varint,8,opt,name=files,proto3" json:"files,omitempty"`
+	Bytes           uint64 `protobuf:"varint,9,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	// The SHA-256 of its manifest in hexadecimal, and the length of that.
+	Digest        string `protobuf:"bytes,10,opt,name=digest,proto3" json:"digest,omitempty"`
+	ManifestBytes uint64 `protobuf:"varint,11,opt,name=manifest_bytes,json=manifestBytes,proto3" json:"manifest_bytes,omitempty"`
+	// Set for a snapshot of one folder.
+	Folder        string `protobuf:"bytes,12,opt,name=folder,proto3" json:"folder,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Publication) Reset() {
+	*x = Publication{}
+	mi := &file_varvepb_varve_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Publication) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Publication) ProtoMessage() {}
+
+func (x *Publication) ProtoReflect() protoreflect.Message {
+	mi := &file_varvepb_varve_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Publication.ProtoReflect.Descriptor instead.
+func (*Publication) Descriptor() ([]byte, []int) {
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *Publication) GetNamespace() string {
+	if x != nil {
+		return x.Namespace
+	}
+	return ""
+}
+
+func (x *Publication) GetSnapshot() string {
+	if x != nil {
+		return x.Snapshot
+	}
+	return ""
+}
+
+func (x *Publication) GetCredits() *Credits {
+	if x != nil {
+		return x.Credits
+	}
+	return nil
+}
+
+func (x *Publication) GetUrl() string {
+	if x != nil {
+		return x.Url
+	}
+	return ""
+}
+
+func (x *Publication) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Publication) GetCommittedUnixMs() int64 {
+	if x != nil {
+		return x.CommittedUnixMs
+	}
+	return 0
+}
+
+func (x *Publication) GetPublishedUnixMs() int64 {
+	if x != nil {
+		return x.PublishedUnixMs
+	}
+	return 0
+}
+
+func (x *Publication) GetFiles() uint64 {
+	if x != nil {
+		return x.Files
+	}
+	return 0
+}
+
+func (x *Publication) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *Publication) GetDigest() string {
+	if x != nil {
+		return x.Digest
+	}
+	return ""
+}
+
+func (x *Publication) GetManifestBytes() uint64 {
+	if x != nil {
+		return x.ManifestBytes
+	}
+	return 0
+}
+
+func (x *Publication) GetFolder() string {
+	if x != nil {
+		return x.Folder
+	}
+	return ""
+}
+
+type PublishSnapshotRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Namespace string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	Snapshot  string                 `protobuf:"bytes,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	// Those that are left out stay as they are.
+	Credits *Credits `protobuf:"bytes,3,opt,name=credits,proto3" json:"credits,omitempty"`
+	// As in DrainNodeRequest.
+	SeenEpoch     *uint64 `protobuf:"varint,100,opt,name=seen_epoch,json=seenEpoch,proto3,oneof" json:"seen_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PublishSnapshotRequest) Reset() {
+	*x = PublishSnapshotRequest{}
+	mi := &file_varvepb_varve_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PublishSnapshotRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PublishSnapshotRequest) ProtoMessage() {}
+
+func (x *PublishSnapshotRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_varvepb_varve_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PublishSnapshotRequest.ProtoReflect.Descriptor instead.
+func (*PublishSnapshotRequest) Descriptor() ([]byte, []int) {
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *PublishSnapshotRequest) GetNamespace() string {
+	if x != nil {
+		return x.Namespace
+	}
+	return ""
+}
+
+func (x *PublishSnapshotRequest) GetSnapshot() string {
+	if x != nil {
+		return x.Snapshot
+	}
+	return ""
+}
+
+func (x *PublishSnapshotRequest) GetCredits() *Credits {
+	if x != nil {
+		return x.Credits
+	}
+	return nil
+}
+
+func (x *PublishSnapshotRequest) GetSeenEpoch() uint64 {
+	if x != nil && x.SeenEpoch != nil {
+		return *x.SeenEpoch
+	}
+	return 0
+}
+
+type UnpublishSnapshotRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Namespace string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	Snapshot  string                 `protobuf:"bytes,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	// As in DrainNodeRequest.
+	SeenEpoch     *uint64 `protobuf:"varint,100,opt,name=seen_epoch,json=seenEpoch,proto3,oneof" json:"seen_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnpublishSnapshotRequest) Reset() {
+	*x = UnpublishSnapshotRequest{}
+	mi := &file_varvepb_varve_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnpublishSnapshotRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnpublishSnapshotRequest) ProtoMessage() {}
+
+func (x *UnpublishSnapshotRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_varvepb_varve_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnpublishSnapshotRequest.ProtoReflect.Descriptor instead.
+func (*UnpublishSnapshotRequest) Descriptor() ([]byte, []int) {
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *UnpublishSnapshotRequest) GetNamespace() string {
+	if x != nil {
+		return x.Namespace
+	}
+	return ""
+}
+
+func (x *UnpublishSnapshotRequest) GetSnapshot() string {
+	if x != nil {
+		return x.Snapshot
+	}
+	return ""
+}
+
+func (x *UnpublishSnapshotRequest) GetSeenEpoch() uint64 {
+	if x != nil && x.SeenEpoch != nil {
+		return *x.SeenEpoch
+	}
+	return 0
+}
+
+type UnpublishSnapshotResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnpublishSnapshotResponse) Reset() {
+	*x = UnpublishSnapshotResponse{}
+	mi := &file_varvepb_varve_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnpublishSnapshotResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnpublishSnapshotResponse) ProtoMessage() {}
+
+func (x *UnpublishSnapshotResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_varvepb_varve_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnpublishSnapshotResponse.ProtoReflect.Descriptor instead.
+func (*UnpublishSnapshotResponse) Descriptor() ([]byte, []int) {
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{29}
+}
+
+type ListPublicationsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Anyone may ask for those of a namespace, or for one snapshot's. Without a namespace, it is all of which the caller is an admin.
+	Namespace     string `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	Snapshot      string `protobuf:"bytes,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListPublicationsRequest) Reset() {
+	*x = ListPublicationsRequest{}
+	mi := &file_varvepb_varve_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListPublicationsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListPublicationsRequest) ProtoMessage() {}
+
+func (x *ListPublicationsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_varvepb_varve_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListPublicationsRequest.ProtoReflect.Descriptor instead.
+func (*ListPublicationsRequest) Descriptor() ([]byte, []int) {
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *ListPublicationsRequest) GetNamespace() string {
+	if x != nil {
+		return x.Namespace
+	}
+	return ""
+}
+
+func (x *ListPublicationsRequest) GetSnapshot() string {
+	if x != nil {
+		return x.Snapshot
+	}
+	return ""
+}
+
+type ListPublicationsResponse struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Publications []*Publication         `protobuf:"bytes,1,rep,name=publications,proto3" json:"publications,omitempty"`
+	// Those of the namespaces that are public as a whole.
+	PublicNamespaces []string `protobuf:"bytes,2,rep,name=public_namespaces,json=publicNamespaces,proto3" json:"public_namespaces,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *ListPublicationsResponse) Reset() {
+	*x = ListPublicationsResponse{}
+	mi := &file_varvepb_varve_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListPublicationsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListPublicationsResponse) ProtoMessage() {}
+
+func (x *ListPublicationsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_varvepb_varve_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListPublicationsResponse.ProtoReflect.Descriptor instead.
+func (*ListPublicationsResponse) Descriptor() ([]byte, []int) {
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *ListPublicationsResponse) GetPublications() []*Publication {
+	if x != nil {
+		return x.Publications
+	}
+	return nil
+}
+
+func (x *ListPublicationsResponse) GetPublicNamespaces() []string {
+	if x != nil {
+		return x.PublicNamespaces
+	}
+	return nil
+}
+
 type StatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1459,7 +2345,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[19]
+	mi := &file_varvepb_varve_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1471,7 +2357,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[19]
+	mi := &file_varvepb_varve_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1484,7 +2370,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{19}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{32}
 }
 
 type StatusResponse struct {
@@ -1542,7 +2428,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[20]
+	mi := &file_varvepb_varve_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1554,7 +2440,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[20]
+	mi := &file_varvepb_varve_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1567,7 +2453,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{20}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *StatusResponse) GetClusterId() string {
@@ -1815,7 +2701,7 @@ type Balance struct {
 
 func (x *Balance) Reset() {
 	*x = Balance{}
-	mi := &file_varvepb_varve_proto_msgTypes[21]
+	mi := &file_varvepb_varve_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1827,7 +2713,7 @@ func (x *Balance) String() string {
 func (*Balance) ProtoMessage() {}
 
 func (x *Balance) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[21]
+	mi := &file_varvepb_varve_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1840,7 +2726,7 @@ func (x *Balance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Balance.ProtoReflect.Descriptor instead.
 func (*Balance) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{21}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Balance) GetLeastFull() float64 {
@@ -1876,7 +2762,7 @@ type Zone struct {
 
 func (x *Zone) Reset() {
 	*x = Zone{}
-	mi := &file_varvepb_varve_proto_msgTypes[22]
+	mi := &file_varvepb_varve_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1888,7 +2774,7 @@ func (x *Zone) String() string {
 func (*Zone) ProtoMessage() {}
 
 func (x *Zone) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[22]
+	mi := &file_varvepb_varve_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1901,7 +2787,7 @@ func (x *Zone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Zone.ProtoReflect.Descriptor instead.
 func (*Zone) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{22}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Zone) GetName() string {
@@ -1937,7 +2823,7 @@ type Margin struct {
 
 func (x *Margin) Reset() {
 	*x = Margin{}
-	mi := &file_varvepb_varve_proto_msgTypes[23]
+	mi := &file_varvepb_varve_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1949,7 +2835,7 @@ func (x *Margin) String() string {
 func (*Margin) ProtoMessage() {}
 
 func (x *Margin) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[23]
+	mi := &file_varvepb_varve_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1962,7 +2848,7 @@ func (x *Margin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Margin.ProtoReflect.Descriptor instead.
 func (*Margin) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{23}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Margin) GetLosses() int32 {
@@ -1992,7 +2878,7 @@ type RepairProgress struct {
 
 func (x *RepairProgress) Reset() {
 	*x = RepairProgress{}
-	mi := &file_varvepb_varve_proto_msgTypes[24]
+	mi := &file_varvepb_varve_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2004,7 +2890,7 @@ func (x *RepairProgress) String() string {
 func (*RepairProgress) ProtoMessage() {}
 
 func (x *RepairProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[24]
+	mi := &file_varvepb_varve_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2017,7 +2903,7 @@ func (x *RepairProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairProgress.ProtoReflect.Descriptor instead.
 func (*RepairProgress) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{24}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *RepairProgress) GetPacks() uint64 {
@@ -2061,7 +2947,7 @@ type Backlog struct {
 
 func (x *Backlog) Reset() {
 	*x = Backlog{}
-	mi := &file_varvepb_varve_proto_msgTypes[25]
+	mi := &file_varvepb_varve_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2073,7 +2959,7 @@ func (x *Backlog) String() string {
 func (*Backlog) ProtoMessage() {}
 
 func (x *Backlog) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[25]
+	mi := &file_varvepb_varve_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2086,7 +2972,7 @@ func (x *Backlog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backlog.ProtoReflect.Descriptor instead.
 func (*Backlog) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{25}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Backlog) GetReclaimableBytes() uint64 {
@@ -2142,7 +3028,7 @@ type HotNamespace struct {
 
 func (x *HotNamespace) Reset() {
 	*x = HotNamespace{}
-	mi := &file_varvepb_varve_proto_msgTypes[26]
+	mi := &file_varvepb_varve_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2154,7 +3040,7 @@ func (x *HotNamespace) String() string {
 func (*HotNamespace) ProtoMessage() {}
 
 func (x *HotNamespace) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[26]
+	mi := &file_varvepb_varve_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2167,7 +3053,7 @@ func (x *HotNamespace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotNamespace.ProtoReflect.Descriptor instead.
 func (*HotNamespace) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{26}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *HotNamespace) GetName() string {
@@ -2200,7 +3086,7 @@ type OpenTransactions struct {
 
 func (x *OpenTransactions) Reset() {
 	*x = OpenTransactions{}
-	mi := &file_varvepb_varve_proto_msgTypes[27]
+	mi := &file_varvepb_varve_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2212,7 +3098,7 @@ func (x *OpenTransactions) String() string {
 func (*OpenTransactions) ProtoMessage() {}
 
 func (x *OpenTransactions) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[27]
+	mi := &file_varvepb_varve_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2225,7 +3111,7 @@ func (x *OpenTransactions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenTransactions.ProtoReflect.Descriptor instead.
 func (*OpenTransactions) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{27}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *OpenTransactions) GetNamespace() string {
@@ -2275,7 +3161,7 @@ type Forecast struct {
 
 func (x *Forecast) Reset() {
 	*x = Forecast{}
-	mi := &file_varvepb_varve_proto_msgTypes[28]
+	mi := &file_varvepb_varve_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2287,7 +3173,7 @@ func (x *Forecast) String() string {
 func (*Forecast) ProtoMessage() {}
 
 func (x *Forecast) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[28]
+	mi := &file_varvepb_varve_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2300,7 +3186,7 @@ func (x *Forecast) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forecast.ProtoReflect.Descriptor instead.
 func (*Forecast) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{28}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Forecast) GetNode() string {
@@ -2337,7 +3223,7 @@ type Growth struct {
 
 func (x *Growth) Reset() {
 	*x = Growth{}
-	mi := &file_varvepb_varve_proto_msgTypes[29]
+	mi := &file_varvepb_varve_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2349,7 +3235,7 @@ func (x *Growth) String() string {
 func (*Growth) ProtoMessage() {}
 
 func (x *Growth) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[29]
+	mi := &file_varvepb_varve_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2362,7 +3248,7 @@ func (x *Growth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Growth.ProtoReflect.Descriptor instead.
 func (*Growth) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{29}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Growth) GetNamespace() string {
@@ -2402,7 +3288,7 @@ type Home struct {
 
 func (x *Home) Reset() {
 	*x = Home{}
-	mi := &file_varvepb_varve_proto_msgTypes[30]
+	mi := &file_varvepb_varve_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2414,7 +3300,7 @@ func (x *Home) String() string {
 func (*Home) ProtoMessage() {}
 
 func (x *Home) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[30]
+	mi := &file_varvepb_varve_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2427,7 +3313,7 @@ func (x *Home) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Home.ProtoReflect.Descriptor instead.
 func (*Home) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{30}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Home) GetNodes() []string {
@@ -2481,7 +3367,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_varvepb_varve_proto_msgTypes[31]
+	mi := &file_varvepb_varve_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2493,7 +3379,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[31]
+	mi := &file_varvepb_varve_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2506,7 +3392,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{31}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Problem) GetCode() string {
@@ -2569,7 +3455,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_varvepb_varve_proto_msgTypes[32]
+	mi := &file_varvepb_varve_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2581,7 +3467,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[32]
+	mi := &file_varvepb_varve_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2594,7 +3480,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{32}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Node) GetName() string {
@@ -2717,7 +3603,7 @@ type ListNodesRequest struct {
 
 func (x *ListNodesRequest) Reset() {
 	*x = ListNodesRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[33]
+	mi := &file_varvepb_varve_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2729,7 +3615,7 @@ func (x *ListNodesRequest) String() string {
 func (*ListNodesRequest) ProtoMessage() {}
 
 func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[33]
+	mi := &file_varvepb_varve_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2742,7 +3628,7 @@ func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesRequest.ProtoReflect.Descriptor instead.
 func (*ListNodesRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{33}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{46}
 }
 
 type ListNodesResponse struct {
@@ -2754,7 +3640,7 @@ type ListNodesResponse struct {
 
 func (x *ListNodesResponse) Reset() {
 	*x = ListNodesResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[34]
+	mi := &file_varvepb_varve_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2766,7 +3652,7 @@ func (x *ListNodesResponse) String() string {
 func (*ListNodesResponse) ProtoMessage() {}
 
 func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[34]
+	mi := &file_varvepb_varve_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2779,7 +3665,7 @@ func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesResponse.ProtoReflect.Descriptor instead.
 func (*ListNodesResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{34}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ListNodesResponse) GetNodes() []*Node {
@@ -2802,7 +3688,7 @@ type DrainNodeRequest struct {
 
 func (x *DrainNodeRequest) Reset() {
 	*x = DrainNodeRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[35]
+	mi := &file_varvepb_varve_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2814,7 +3700,7 @@ func (x *DrainNodeRequest) String() string {
 func (*DrainNodeRequest) ProtoMessage() {}
 
 func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[35]
+	mi := &file_varvepb_varve_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2827,7 +3713,7 @@ func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeRequest.ProtoReflect.Descriptor instead.
 func (*DrainNodeRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{35}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *DrainNodeRequest) GetName() string {
@@ -2860,7 +3746,7 @@ type GetDrainRequest struct {
 
 func (x *GetDrainRequest) Reset() {
 	*x = GetDrainRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[36]
+	mi := &file_varvepb_varve_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2872,7 +3758,7 @@ func (x *GetDrainRequest) String() string {
 func (*GetDrainRequest) ProtoMessage() {}
 
 func (x *GetDrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[36]
+	mi := &file_varvepb_varve_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2885,7 +3771,7 @@ func (x *GetDrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDrainRequest.ProtoReflect.Descriptor instead.
 func (*GetDrainRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{36}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *GetDrainRequest) GetName() string {
@@ -2913,7 +3799,7 @@ type Drain struct {
 
 func (x *Drain) Reset() {
 	*x = Drain{}
-	mi := &file_varvepb_varve_proto_msgTypes[37]
+	mi := &file_varvepb_varve_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2925,7 +3811,7 @@ func (x *Drain) String() string {
 func (*Drain) ProtoMessage() {}
 
 func (x *Drain) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[37]
+	mi := &file_varvepb_varve_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2938,7 +3824,7 @@ func (x *Drain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drain.ProtoReflect.Descriptor instead.
 func (*Drain) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{37}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Drain) GetDraining() bool {
@@ -2998,7 +3884,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[38]
+	mi := &file_varvepb_varve_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3010,7 +3896,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[38]
+	mi := &file_varvepb_varve_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3023,7 +3909,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{38}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *RemoveNodeRequest) GetName() string {
@@ -3065,7 +3951,7 @@ type NodeToRemove struct {
 
 func (x *NodeToRemove) Reset() {
 	*x = NodeToRemove{}
-	mi := &file_varvepb_varve_proto_msgTypes[39]
+	mi := &file_varvepb_varve_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3077,7 +3963,7 @@ func (x *NodeToRemove) String() string {
 func (*NodeToRemove) ProtoMessage() {}
 
 func (x *NodeToRemove) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[39]
+	mi := &file_varvepb_varve_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3090,7 +3976,7 @@ func (x *NodeToRemove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeToRemove.ProtoReflect.Descriptor instead.
 func (*NodeToRemove) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{39}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *NodeToRemove) GetName() string {
@@ -3117,7 +4003,7 @@ type RemoveNodeResponse struct {
 
 func (x *RemoveNodeResponse) Reset() {
 	*x = RemoveNodeResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[40]
+	mi := &file_varvepb_varve_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3129,7 +4015,7 @@ func (x *RemoveNodeResponse) String() string {
 func (*RemoveNodeResponse) ProtoMessage() {}
 
 func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[40]
+	mi := &file_varvepb_varve_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3142,7 +4028,7 @@ func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeResponse.ProtoReflect.Descriptor instead.
 func (*RemoveNodeResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{40}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *RemoveNodeResponse) GetNotes() []string {
@@ -3175,7 +4061,7 @@ type Recovery struct {
 
 func (x *Recovery) Reset() {
 	*x = Recovery{}
-	mi := &file_varvepb_varve_proto_msgTypes[41]
+	mi := &file_varvepb_varve_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3187,7 +4073,7 @@ func (x *Recovery) String() string {
 func (*Recovery) ProtoMessage() {}
 
 func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[41]
+	mi := &file_varvepb_varve_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3200,7 +4086,7 @@ func (x *Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
 func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{41}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Recovery) GetLastVersion() uint64 {
@@ -3270,7 +4156,7 @@ type RecoverNamespaceRequest struct {
 
 func (x *RecoverNamespaceRequest) Reset() {
 	*x = RecoverNamespaceRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[42]
+	mi := &file_varvepb_varve_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3282,7 +4168,7 @@ func (x *RecoverNamespaceRequest) String() string {
 func (*RecoverNamespaceRequest) ProtoMessage() {}
 
 func (x *RecoverNamespaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[42]
+	mi := &file_varvepb_varve_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3295,7 +4181,7 @@ func (x *RecoverNamespaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverNamespaceRequest.ProtoReflect.Descriptor instead.
 func (*RecoverNamespaceRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{42}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *RecoverNamespaceRequest) GetName() string {
@@ -3327,7 +4213,7 @@ type RecoverNamespaceResponse struct {
 
 func (x *RecoverNamespaceResponse) Reset() {
 	*x = RecoverNamespaceResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[43]
+	mi := &file_varvepb_varve_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3339,7 +4225,7 @@ func (x *RecoverNamespaceResponse) String() string {
 func (*RecoverNamespaceResponse) ProtoMessage() {}
 
 func (x *RecoverNamespaceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[43]
+	mi := &file_varvepb_varve_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3352,7 +4238,7 @@ func (x *RecoverNamespaceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverNamespaceResponse.ProtoReflect.Descriptor instead.
 func (*RecoverNamespaceResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{43}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *RecoverNamespaceResponse) GetRecovery() *Recovery {
@@ -3393,7 +4279,7 @@ type RecoverRootRequest struct {
 
 func (x *RecoverRootRequest) Reset() {
 	*x = RecoverRootRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[44]
+	mi := &file_varvepb_varve_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3405,7 +4291,7 @@ func (x *RecoverRootRequest) String() string {
 func (*RecoverRootRequest) ProtoMessage() {}
 
 func (x *RecoverRootRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[44]
+	mi := &file_varvepb_varve_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3418,7 +4304,7 @@ func (x *RecoverRootRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRootRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRootRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{44}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *RecoverRootRequest) GetForce() bool {
@@ -3443,7 +4329,7 @@ type RecoverRootResponse struct {
 
 func (x *RecoverRootResponse) Reset() {
 	*x = RecoverRootResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[45]
+	mi := &file_varvepb_varve_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3455,7 +4341,7 @@ func (x *RecoverRootResponse) String() string {
 func (*RecoverRootResponse) ProtoMessage() {}
 
 func (x *RecoverRootResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[45]
+	mi := &file_varvepb_varve_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3468,7 +4354,7 @@ func (x *RecoverRootResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRootResponse.ProtoReflect.Descriptor instead.
 func (*RecoverRootResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{45}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *RecoverRootResponse) GetSurvivor() string {
@@ -3515,7 +4401,7 @@ type OkToStopRequest struct {
 
 func (x *OkToStopRequest) Reset() {
 	*x = OkToStopRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[46]
+	mi := &file_varvepb_varve_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3527,7 +4413,7 @@ func (x *OkToStopRequest) String() string {
 func (*OkToStopRequest) ProtoMessage() {}
 
 func (x *OkToStopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[46]
+	mi := &file_varvepb_varve_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3540,7 +4426,7 @@ func (x *OkToStopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OkToStopRequest.ProtoReflect.Descriptor instead.
 func (*OkToStopRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{46}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *OkToStopRequest) GetNames() []string {
@@ -3561,7 +4447,7 @@ type OkToStopResponse struct {
 
 func (x *OkToStopResponse) Reset() {
 	*x = OkToStopResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[47]
+	mi := &file_varvepb_varve_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3573,7 +4459,7 @@ func (x *OkToStopResponse) String() string {
 func (*OkToStopResponse) ProtoMessage() {}
 
 func (x *OkToStopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[47]
+	mi := &file_varvepb_varve_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3586,7 +4472,7 @@ func (x *OkToStopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OkToStopResponse.ProtoReflect.Descriptor instead.
 func (*OkToStopResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{47}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *OkToStopResponse) GetOk() bool {
@@ -3619,7 +4505,7 @@ type MaintainNodesRequest struct {
 
 func (x *MaintainNodesRequest) Reset() {
 	*x = MaintainNodesRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[48]
+	mi := &file_varvepb_varve_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3631,7 +4517,7 @@ func (x *MaintainNodesRequest) String() string {
 func (*MaintainNodesRequest) ProtoMessage() {}
 
 func (x *MaintainNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[48]
+	mi := &file_varvepb_varve_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3644,7 +4530,7 @@ func (x *MaintainNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaintainNodesRequest.ProtoReflect.Descriptor instead.
 func (*MaintainNodesRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{48}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *MaintainNodesRequest) GetNames() []string {
@@ -3693,7 +4579,7 @@ type MaintainNodesResponse struct {
 
 func (x *MaintainNodesResponse) Reset() {
 	*x = MaintainNodesResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[49]
+	mi := &file_varvepb_varve_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3705,7 +4591,7 @@ func (x *MaintainNodesResponse) String() string {
 func (*MaintainNodesResponse) ProtoMessage() {}
 
 func (x *MaintainNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[49]
+	mi := &file_varvepb_varve_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3718,7 +4604,7 @@ func (x *MaintainNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaintainNodesResponse.ProtoReflect.Descriptor instead.
 func (*MaintainNodesResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{49}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *MaintainNodesResponse) GetNames() []string {
@@ -3746,7 +4632,7 @@ type Scheme struct {
 
 func (x *Scheme) Reset() {
 	*x = Scheme{}
-	mi := &file_varvepb_varve_proto_msgTypes[50]
+	mi := &file_varvepb_varve_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3758,7 +4644,7 @@ func (x *Scheme) String() string {
 func (*Scheme) ProtoMessage() {}
 
 func (x *Scheme) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[50]
+	mi := &file_varvepb_varve_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3771,7 +4657,7 @@ func (x *Scheme) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scheme.ProtoReflect.Descriptor instead.
 func (*Scheme) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{50}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *Scheme) GetData() uint32 {
@@ -3819,7 +4705,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_varvepb_varve_proto_msgTypes[51]
+	mi := &file_varvepb_varve_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3831,7 +4717,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[51]
+	mi := &file_varvepb_varve_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3844,7 +4730,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{51}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *Settings) GetProtection() string {
@@ -3981,7 +4867,7 @@ type Namespace struct {
 
 func (x *Namespace) Reset() {
 	*x = Namespace{}
-	mi := &file_varvepb_varve_proto_msgTypes[52]
+	mi := &file_varvepb_varve_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3993,7 +4879,7 @@ func (x *Namespace) String() string {
 func (*Namespace) ProtoMessage() {}
 
 func (x *Namespace) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[52]
+	mi := &file_varvepb_varve_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4006,7 +4892,7 @@ func (x *Namespace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Namespace.ProtoReflect.Descriptor instead.
 func (*Namespace) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{52}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *Namespace) GetName() string {
@@ -4210,7 +5096,7 @@ type CreateNamespaceRequest struct {
 
 func (x *CreateNamespaceRequest) Reset() {
 	*x = CreateNamespaceRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[53]
+	mi := &file_varvepb_varve_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4222,7 +5108,7 @@ func (x *CreateNamespaceRequest) String() string {
 func (*CreateNamespaceRequest) ProtoMessage() {}
 
 func (x *CreateNamespaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[53]
+	mi := &file_varvepb_varve_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4235,7 +5121,7 @@ func (x *CreateNamespaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateNamespaceRequest.ProtoReflect.Descriptor instead.
 func (*CreateNamespaceRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{53}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *CreateNamespaceRequest) GetName() string {
@@ -4296,7 +5182,7 @@ type GetNamespaceRequest struct {
 
 func (x *GetNamespaceRequest) Reset() {
 	*x = GetNamespaceRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[54]
+	mi := &file_varvepb_varve_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4308,7 +5194,7 @@ func (x *GetNamespaceRequest) String() string {
 func (*GetNamespaceRequest) ProtoMessage() {}
 
 func (x *GetNamespaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[54]
+	mi := &file_varvepb_varve_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4321,7 +5207,7 @@ func (x *GetNamespaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNamespaceRequest.ProtoReflect.Descriptor instead.
 func (*GetNamespaceRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{54}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *GetNamespaceRequest) GetName() string {
@@ -4341,7 +5227,7 @@ type ListNamespacesRequest struct {
 
 func (x *ListNamespacesRequest) Reset() {
 	*x = ListNamespacesRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[55]
+	mi := &file_varvepb_varve_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4353,7 +5239,7 @@ func (x *ListNamespacesRequest) String() string {
 func (*ListNamespacesRequest) ProtoMessage() {}
 
 func (x *ListNamespacesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[55]
+	mi := &file_varvepb_varve_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4366,7 +5252,7 @@ func (x *ListNamespacesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNamespacesRequest.ProtoReflect.Descriptor instead.
 func (*ListNamespacesRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{55}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *ListNamespacesRequest) GetDescribe() bool {
@@ -4386,7 +5272,7 @@ type ListNamespacesResponse struct {
 
 func (x *ListNamespacesResponse) Reset() {
 	*x = ListNamespacesResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[56]
+	mi := &file_varvepb_varve_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4398,7 +5284,7 @@ func (x *ListNamespacesResponse) String() string {
 func (*ListNamespacesResponse) ProtoMessage() {}
 
 func (x *ListNamespacesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[56]
+	mi := &file_varvepb_varve_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4411,7 +5297,7 @@ func (x *ListNamespacesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNamespacesResponse.ProtoReflect.Descriptor instead.
 func (*ListNamespacesResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{56}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *ListNamespacesResponse) GetNamespaces() []*Namespace {
@@ -4434,7 +5320,7 @@ type UpdateNamespaceRequest struct {
 
 func (x *UpdateNamespaceRequest) Reset() {
 	*x = UpdateNamespaceRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[57]
+	mi := &file_varvepb_varve_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4446,7 +5332,7 @@ func (x *UpdateNamespaceRequest) String() string {
 func (*UpdateNamespaceRequest) ProtoMessage() {}
 
 func (x *UpdateNamespaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[57]
+	mi := &file_varvepb_varve_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4459,7 +5345,7 @@ func (x *UpdateNamespaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateNamespaceRequest.ProtoReflect.Descriptor instead.
 func (*UpdateNamespaceRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{57}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *UpdateNamespaceRequest) GetName() string {
@@ -4507,7 +5393,7 @@ type DeleteNamespaceRequest struct {
 
 func (x *DeleteNamespaceRequest) Reset() {
 	*x = DeleteNamespaceRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[58]
+	mi := &file_varvepb_varve_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4519,7 +5405,7 @@ func (x *DeleteNamespaceRequest) String() string {
 func (*DeleteNamespaceRequest) ProtoMessage() {}
 
 func (x *DeleteNamespaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[58]
+	mi := &file_varvepb_varve_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4532,7 +5418,7 @@ func (x *DeleteNamespaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteNamespaceRequest.ProtoReflect.Descriptor instead.
 func (*DeleteNamespaceRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{58}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *DeleteNamespaceRequest) GetName() string {
@@ -4578,7 +5464,7 @@ type DeleteNamespaceResponse struct {
 
 func (x *DeleteNamespaceResponse) Reset() {
 	*x = DeleteNamespaceResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[59]
+	mi := &file_varvepb_varve_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4590,7 +5476,7 @@ func (x *DeleteNamespaceResponse) String() string {
 func (*DeleteNamespaceResponse) ProtoMessage() {}
 
 func (x *DeleteNamespaceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[59]
+	mi := &file_varvepb_varve_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4603,7 +5489,7 @@ func (x *DeleteNamespaceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteNamespaceResponse.ProtoReflect.Descriptor instead.
 func (*DeleteNamespaceResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{59}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{72}
 }
 
 // Change is one part of a commit. The order of changes does not matter: sources are read as they were
@@ -4635,7 +5521,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_varvepb_varve_proto_msgTypes[60]
+	mi := &file_varvepb_varve_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4647,7 +5533,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[60]
+	mi := &file_varvepb_varve_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4660,7 +5546,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{60}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *Change) GetPath() string {
@@ -4780,7 +5666,7 @@ type Seen struct {
 
 func (x *Seen) Reset() {
 	*x = Seen{}
-	mi := &file_varvepb_varve_proto_msgTypes[61]
+	mi := &file_varvepb_varve_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4792,7 +5678,7 @@ func (x *Seen) String() string {
 func (*Seen) ProtoMessage() {}
 
 func (x *Seen) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[61]
+	mi := &file_varvepb_varve_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4805,7 +5691,7 @@ func (x *Seen) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seen.ProtoReflect.Descriptor instead.
 func (*Seen) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{61}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *Seen) GetVersion() uint64 {
@@ -4841,7 +5727,7 @@ type Put struct {
 
 func (x *Put) Reset() {
 	*x = Put{}
-	mi := &file_varvepb_varve_proto_msgTypes[62]
+	mi := &file_varvepb_varve_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4853,7 +5739,7 @@ func (x *Put) String() string {
 func (*Put) ProtoMessage() {}
 
 func (x *Put) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[62]
+	mi := &file_varvepb_varve_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4866,7 +5752,7 @@ func (x *Put) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Put.ProtoReflect.Descriptor instead.
 func (*Put) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{62}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *Put) GetContentType() string {
@@ -4921,7 +5807,7 @@ type Delete struct {
 
 func (x *Delete) Reset() {
 	*x = Delete{}
-	mi := &file_varvepb_varve_proto_msgTypes[63]
+	mi := &file_varvepb_varve_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4933,7 +5819,7 @@ func (x *Delete) String() string {
 func (*Delete) ProtoMessage() {}
 
 func (x *Delete) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[63]
+	mi := &file_varvepb_varve_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4946,7 +5832,7 @@ func (x *Delete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delete.ProtoReflect.Descriptor instead.
 func (*Delete) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{63}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *Delete) GetMissingOk() bool {
@@ -4969,7 +5855,7 @@ type Copy struct {
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_varvepb_varve_proto_msgTypes[64]
+	mi := &file_varvepb_varve_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4981,7 +5867,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[64]
+	mi := &file_varvepb_varve_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4994,7 +5880,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{64}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *Copy) GetFrom() string {
@@ -5036,7 +5922,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_varvepb_varve_proto_msgTypes[65]
+	mi := &file_varvepb_varve_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5048,7 +5934,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[65]
+	mi := &file_varvepb_varve_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5061,7 +5947,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{65}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *Restore) GetFromRef() string {
@@ -5093,7 +5979,7 @@ type CommitOptions struct {
 
 func (x *CommitOptions) Reset() {
 	*x = CommitOptions{}
-	mi := &file_varvepb_varve_proto_msgTypes[66]
+	mi := &file_varvepb_varve_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5105,7 +5991,7 @@ func (x *CommitOptions) String() string {
 func (*CommitOptions) ProtoMessage() {}
 
 func (x *CommitOptions) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[66]
+	mi := &file_varvepb_varve_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5118,7 +6004,7 @@ func (x *CommitOptions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitOptions.ProtoReflect.Descriptor instead.
 func (*CommitOptions) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{66}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *CommitOptions) GetRequestId() *RequestId {
@@ -5193,7 +6079,7 @@ type CommitRequest struct {
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[67]
+	mi := &file_varvepb_varve_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5205,7 +6091,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[67]
+	mi := &file_varvepb_varve_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5218,7 +6104,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{67}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *CommitRequest) GetNamespace() string {
@@ -5280,7 +6166,7 @@ type PublishPart struct {
 
 func (x *PublishPart) Reset() {
 	*x = PublishPart{}
-	mi := &file_varvepb_varve_proto_msgTypes[68]
+	mi := &file_varvepb_varve_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5292,7 +6178,7 @@ func (x *PublishPart) String() string {
 func (*PublishPart) ProtoMessage() {}
 
 func (x *PublishPart) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[68]
+	mi := &file_varvepb_varve_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5305,7 +6191,7 @@ func (x *PublishPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishPart.ProtoReflect.Descriptor instead.
 func (*PublishPart) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{68}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *PublishPart) GetPart() isPublishPart_Part {
@@ -5407,7 +6293,7 @@ type SettleRequest struct {
 
 func (x *SettleRequest) Reset() {
 	*x = SettleRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[69]
+	mi := &file_varvepb_varve_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5419,7 +6305,7 @@ func (x *SettleRequest) String() string {
 func (*SettleRequest) ProtoMessage() {}
 
 func (x *SettleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[69]
+	mi := &file_varvepb_varve_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5432,7 +6318,7 @@ func (x *SettleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleRequest.ProtoReflect.Descriptor instead.
 func (*SettleRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{69}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *SettleRequest) GetNamespace() string {
@@ -5460,7 +6346,7 @@ type StatRequest struct {
 
 func (x *StatRequest) Reset() {
 	*x = StatRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[70]
+	mi := &file_varvepb_varve_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5472,7 +6358,7 @@ func (x *StatRequest) String() string {
 func (*StatRequest) ProtoMessage() {}
 
 func (x *StatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[70]
+	mi := &file_varvepb_varve_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5485,7 +6371,7 @@ func (x *StatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatRequest.ProtoReflect.Descriptor instead.
 func (*StatRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{70}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *StatRequest) GetNamespace() string {
@@ -5521,7 +6407,7 @@ type StatResponse struct {
 
 func (x *StatResponse) Reset() {
 	*x = StatResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[71]
+	mi := &file_varvepb_varve_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5533,7 +6419,7 @@ func (x *StatResponse) String() string {
 func (*StatResponse) ProtoMessage() {}
 
 func (x *StatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[71]
+	mi := &file_varvepb_varve_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5546,7 +6432,7 @@ func (x *StatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatResponse.ProtoReflect.Descriptor instead.
 func (*StatResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{71}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *StatResponse) GetFile() *File {
@@ -5597,7 +6483,7 @@ type File struct {
 
 func (x *File) Reset() {
 	*x = File{}
-	mi := &file_varvepb_varve_proto_msgTypes[72]
+	mi := &file_varvepb_varve_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5609,7 +6495,7 @@ func (x *File) String() string {
 func (*File) ProtoMessage() {}
 
 func (x *File) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[72]
+	mi := &file_varvepb_varve_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5622,7 +6508,7 @@ func (x *File) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use File.ProtoReflect.Descriptor instead.
 func (*File) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{72}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *File) GetPath() string {
@@ -5713,7 +6599,7 @@ type Block struct {
 
 func (x *Block) Reset() {
 	*x = Block{}
-	mi := &file_varvepb_varve_proto_msgTypes[73]
+	mi := &file_varvepb_varve_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5725,7 +6611,7 @@ func (x *Block) String() string {
 func (*Block) ProtoMessage() {}
 
 func (x *Block) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[73]
+	mi := &file_varvepb_varve_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5738,7 +6624,7 @@ func (x *Block) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Block.ProtoReflect.Descriptor instead.
 func (*Block) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{73}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *Block) GetSha256() string {
@@ -5799,7 +6685,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[74]
+	mi := &file_varvepb_varve_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5811,7 +6697,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[74]
+	mi := &file_varvepb_varve_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5824,7 +6710,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{74}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *ListRequest) GetNamespace() string {
@@ -5910,7 +6796,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[75]
+	mi := &file_varvepb_varve_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5922,7 +6808,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[75]
+	mi := &file_varvepb_varve_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5935,7 +6821,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{75}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *ListResponse) GetFiles() []*File {
@@ -5994,7 +6880,7 @@ type ReadFilesRequest struct {
 
 func (x *ReadFilesRequest) Reset() {
 	*x = ReadFilesRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[76]
+	mi := &file_varvepb_varve_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6006,7 +6892,7 @@ func (x *ReadFilesRequest) String() string {
 func (*ReadFilesRequest) ProtoMessage() {}
 
 func (x *ReadFilesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[76]
+	mi := &file_varvepb_varve_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6019,7 +6905,7 @@ func (x *ReadFilesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFilesRequest.ProtoReflect.Descriptor instead.
 func (*ReadFilesRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{76}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *ReadFilesRequest) GetNamespace() string {
@@ -6062,7 +6948,7 @@ type ReadFilesResponse struct {
 
 func (x *ReadFilesResponse) Reset() {
 	*x = ReadFilesResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[77]
+	mi := &file_varvepb_varve_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6074,7 +6960,7 @@ func (x *ReadFilesResponse) String() string {
 func (*ReadFilesResponse) ProtoMessage() {}
 
 func (x *ReadFilesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[77]
+	mi := &file_varvepb_varve_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6087,7 +6973,7 @@ func (x *ReadFilesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFilesResponse.ProtoReflect.Descriptor instead.
 func (*ReadFilesResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{77}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *ReadFilesResponse) GetContents() []*Content {
@@ -6118,7 +7004,7 @@ type Content struct {
 
 func (x *Content) Reset() {
 	*x = Content{}
-	mi := &file_varvepb_varve_proto_msgTypes[78]
+	mi := &file_varvepb_varve_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6130,7 +7016,7 @@ func (x *Content) String() string {
 func (*Content) ProtoMessage() {}
 
 func (x *Content) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[78]
+	mi := &file_varvepb_varve_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6143,7 +7029,7 @@ func (x *Content) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Content.ProtoReflect.Descriptor instead.
 func (*Content) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{78}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *Content) GetFile() *File {
@@ -6181,7 +7067,7 @@ type CreateSnapshotRequest struct {
 
 func (x *CreateSnapshotRequest) Reset() {
 	*x = CreateSnapshotRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[79]
+	mi := &file_varvepb_varve_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6193,7 +7079,7 @@ func (x *CreateSnapshotRequest) String() string {
 func (*CreateSnapshotRequest) ProtoMessage() {}
 
 func (x *CreateSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[79]
+	mi := &file_varvepb_varve_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6206,7 +7092,7 @@ func (x *CreateSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*CreateSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{79}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *CreateSnapshotRequest) GetNamespace() string {
@@ -6255,7 +7141,7 @@ type DeleteSnapshotRequest struct {
 
 func (x *DeleteSnapshotRequest) Reset() {
 	*x = DeleteSnapshotRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[80]
+	mi := &file_varvepb_varve_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6267,7 +7153,7 @@ func (x *DeleteSnapshotRequest) String() string {
 func (*DeleteSnapshotRequest) ProtoMessage() {}
 
 func (x *DeleteSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[80]
+	mi := &file_varvepb_varve_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6280,7 +7166,7 @@ func (x *DeleteSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*DeleteSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{80}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *DeleteSnapshotRequest) GetNamespace() string {
@@ -6319,7 +7205,7 @@ type ListSnapshotsRequest struct {
 
 func (x *ListSnapshotsRequest) Reset() {
 	*x = ListSnapshotsRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[81]
+	mi := &file_varvepb_varve_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6331,7 +7217,7 @@ func (x *ListSnapshotsRequest) String() string {
 func (*ListSnapshotsRequest) ProtoMessage() {}
 
 func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[81]
+	mi := &file_varvepb_varve_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6344,7 +7230,7 @@ func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{81}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *ListSnapshotsRequest) GetNamespace() string {
@@ -6385,7 +7271,7 @@ type ListSnapshotsResponse struct {
 
 func (x *ListSnapshotsResponse) Reset() {
 	*x = ListSnapshotsResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[82]
+	mi := &file_varvepb_varve_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6397,7 +7283,7 @@ func (x *ListSnapshotsResponse) String() string {
 func (*ListSnapshotsResponse) ProtoMessage() {}
 
 func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[82]
+	mi := &file_varvepb_varve_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6410,7 +7296,7 @@ func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsResponse.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{82}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *ListSnapshotsResponse) GetSnapshots() []*Snapshot {
@@ -6443,7 +7329,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_varvepb_varve_proto_msgTypes[83]
+	mi := &file_varvepb_varve_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6455,7 +7341,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[83]
+	mi := &file_varvepb_varve_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6468,7 +7354,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{83}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{96}
 }
 
 func (x *Snapshot) GetName() string {
@@ -6530,7 +7416,7 @@ type LogRequest struct {
 
 func (x *LogRequest) Reset() {
 	*x = LogRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[84]
+	mi := &file_varvepb_varve_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6542,7 +7428,7 @@ func (x *LogRequest) String() string {
 func (*LogRequest) ProtoMessage() {}
 
 func (x *LogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[84]
+	mi := &file_varvepb_varve_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6555,7 +7441,7 @@ func (x *LogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRequest.ProtoReflect.Descriptor instead.
 func (*LogRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{84}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{97}
 }
 
 func (x *LogRequest) GetNamespace() string {
@@ -6605,7 +7491,7 @@ type LogResponse struct {
 
 func (x *LogResponse) Reset() {
 	*x = LogResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[85]
+	mi := &file_varvepb_varve_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6617,7 +7503,7 @@ func (x *LogResponse) String() string {
 func (*LogResponse) ProtoMessage() {}
 
 func (x *LogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[85]
+	mi := &file_varvepb_varve_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6630,7 +7516,7 @@ func (x *LogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogResponse.ProtoReflect.Descriptor instead.
 func (*LogResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{85}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{98}
 }
 
 func (x *LogResponse) GetEntries() []*LogEntry {
@@ -6675,7 +7561,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_varvepb_varve_proto_msgTypes[86]
+	mi := &file_varvepb_varve_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6687,7 +7573,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[86]
+	mi := &file_varvepb_varve_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6700,7 +7586,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{86}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{99}
 }
 
 func (x *LogEntry) GetVersion() uint64 {
@@ -6794,7 +7680,7 @@ type Kept struct {
 
 func (x *Kept) Reset() {
 	*x = Kept{}
-	mi := &file_varvepb_varve_proto_msgTypes[87]
+	mi := &file_varvepb_varve_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6806,7 +7692,7 @@ func (x *Kept) String() string {
 func (*Kept) ProtoMessage() {}
 
 func (x *Kept) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[87]
+	mi := &file_varvepb_varve_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6819,7 +7705,7 @@ func (x *Kept) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Kept.ProtoReflect.Descriptor instead.
 func (*Kept) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{87}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{100}
 }
 
 func (x *Kept) GetVersion() uint64 {
@@ -6857,7 +7743,7 @@ type MeasureHistoryRequest struct {
 
 func (x *MeasureHistoryRequest) Reset() {
 	*x = MeasureHistoryRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[88]
+	mi := &file_varvepb_varve_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6869,7 +7755,7 @@ func (x *MeasureHistoryRequest) String() string {
 func (*MeasureHistoryRequest) ProtoMessage() {}
 
 func (x *MeasureHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[88]
+	mi := &file_varvepb_varve_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6882,7 +7768,7 @@ func (x *MeasureHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeasureHistoryRequest.ProtoReflect.Descriptor instead.
 func (*MeasureHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{88}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{101}
 }
 
 func (x *MeasureHistoryRequest) GetNamespace() string {
@@ -6928,7 +7814,7 @@ type MeasureHistoryResponse struct {
 
 func (x *MeasureHistoryResponse) Reset() {
 	*x = MeasureHistoryResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[89]
+	mi := &file_varvepb_varve_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6940,7 +7826,7 @@ func (x *MeasureHistoryResponse) String() string {
 func (*MeasureHistoryResponse) ProtoMessage() {}
 
 func (x *MeasureHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[89]
+	mi := &file_varvepb_varve_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6953,7 +7839,7 @@ func (x *MeasureHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeasureHistoryResponse.ProtoReflect.Descriptor instead.
 func (*MeasureHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{89}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{102}
 }
 
 func (x *MeasureHistoryResponse) GetFolders() []*FolderHistory {
@@ -7003,7 +7889,7 @@ type FolderHistory struct {
 
 func (x *FolderHistory) Reset() {
 	*x = FolderHistory{}
-	mi := &file_varvepb_varve_proto_msgTypes[90]
+	mi := &file_varvepb_varve_proto_msgTypes[103]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7015,7 +7901,7 @@ func (x *FolderHistory) String() string {
 func (*FolderHistory) ProtoMessage() {}
 
 func (x *FolderHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[90]
+	mi := &file_varvepb_varve_proto_msgTypes[103]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7028,7 +7914,7 @@ func (x *FolderHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FolderHistory.ProtoReflect.Descriptor instead.
 func (*FolderHistory) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{90}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{103}
 }
 
 func (x *FolderHistory) GetPath() string {
@@ -7086,7 +7972,7 @@ type SnapshotHistory struct {
 
 func (x *SnapshotHistory) Reset() {
 	*x = SnapshotHistory{}
-	mi := &file_varvepb_varve_proto_msgTypes[91]
+	mi := &file_varvepb_varve_proto_msgTypes[104]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7098,7 +7984,7 @@ func (x *SnapshotHistory) String() string {
 func (*SnapshotHistory) ProtoMessage() {}
 
 func (x *SnapshotHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[91]
+	mi := &file_varvepb_varve_proto_msgTypes[104]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7111,7 +7997,7 @@ func (x *SnapshotHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotHistory.ProtoReflect.Descriptor instead.
 func (*SnapshotHistory) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{91}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{104}
 }
 
 func (x *SnapshotHistory) GetName() string {
@@ -7161,7 +8047,7 @@ type DiffRequest struct {
 
 func (x *DiffRequest) Reset() {
 	*x = DiffRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[92]
+	mi := &file_varvepb_varve_proto_msgTypes[105]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7173,7 +8059,7 @@ func (x *DiffRequest) String() string {
 func (*DiffRequest) ProtoMessage() {}
 
 func (x *DiffRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[92]
+	mi := &file_varvepb_varve_proto_msgTypes[105]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7186,7 +8072,7 @@ func (x *DiffRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffRequest.ProtoReflect.Descriptor instead.
 func (*DiffRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{92}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{105}
 }
 
 func (x *DiffRequest) GetNamespace() string {
@@ -7255,7 +8141,7 @@ type DiffResponse struct {
 
 func (x *DiffResponse) Reset() {
 	*x = DiffResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[93]
+	mi := &file_varvepb_varve_proto_msgTypes[106]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7267,7 +8153,7 @@ func (x *DiffResponse) String() string {
 func (*DiffResponse) ProtoMessage() {}
 
 func (x *DiffResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[93]
+	mi := &file_varvepb_varve_proto_msgTypes[106]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7280,7 +8166,7 @@ func (x *DiffResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffResponse.ProtoReflect.Descriptor instead.
 func (*DiffResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{93}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{106}
 }
 
 func (x *DiffResponse) GetDifferences() []*Difference {
@@ -7339,7 +8225,7 @@ type Contested struct {
 
 func (x *Contested) Reset() {
 	*x = Contested{}
-	mi := &file_varvepb_varve_proto_msgTypes[94]
+	mi := &file_varvepb_varve_proto_msgTypes[107]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7351,7 +8237,7 @@ func (x *Contested) String() string {
 func (*Contested) ProtoMessage() {}
 
 func (x *Contested) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[94]
+	mi := &file_varvepb_varve_proto_msgTypes[107]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7364,7 +8250,7 @@ func (x *Contested) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Contested.ProtoReflect.Descriptor instead.
 func (*Contested) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{94}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{107}
 }
 
 func (x *Contested) GetPath() string {
@@ -7403,7 +8289,7 @@ type Difference struct {
 
 func (x *Difference) Reset() {
 	*x = Difference{}
-	mi := &file_varvepb_varve_proto_msgTypes[95]
+	mi := &file_varvepb_varve_proto_msgTypes[108]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7415,7 +8301,7 @@ func (x *Difference) String() string {
 func (*Difference) ProtoMessage() {}
 
 func (x *Difference) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[95]
+	mi := &file_varvepb_varve_proto_msgTypes[108]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7428,7 +8314,7 @@ func (x *Difference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Difference.ProtoReflect.Descriptor instead.
 func (*Difference) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{95}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{108}
 }
 
 func (x *Difference) GetPath() string {
@@ -7479,7 +8365,7 @@ type FindBlocksRequest struct {
 
 func (x *FindBlocksRequest) Reset() {
 	*x = FindBlocksRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[96]
+	mi := &file_varvepb_varve_proto_msgTypes[109]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7491,7 +8377,7 @@ func (x *FindBlocksRequest) String() string {
 func (*FindBlocksRequest) ProtoMessage() {}
 
 func (x *FindBlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[96]
+	mi := &file_varvepb_varve_proto_msgTypes[109]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7504,7 +8390,7 @@ func (x *FindBlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindBlocksRequest.ProtoReflect.Descriptor instead.
 func (*FindBlocksRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{96}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{109}
 }
 
 func (x *FindBlocksRequest) GetNamespace() string {
@@ -7538,7 +8424,7 @@ type FindBlocksResponse struct {
 
 func (x *FindBlocksResponse) Reset() {
 	*x = FindBlocksResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[97]
+	mi := &file_varvepb_varve_proto_msgTypes[110]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7550,7 +8436,7 @@ func (x *FindBlocksResponse) String() string {
 func (*FindBlocksResponse) ProtoMessage() {}
 
 func (x *FindBlocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[97]
+	mi := &file_varvepb_varve_proto_msgTypes[110]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7563,7 +8449,7 @@ func (x *FindBlocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindBlocksResponse.ProtoReflect.Descriptor instead.
 func (*FindBlocksResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{97}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{110}
 }
 
 func (x *FindBlocksResponse) GetFound() []bool {
@@ -7603,7 +8489,7 @@ type BeginTransactionRequest struct {
 
 func (x *BeginTransactionRequest) Reset() {
 	*x = BeginTransactionRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[98]
+	mi := &file_varvepb_varve_proto_msgTypes[111]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7615,7 +8501,7 @@ func (x *BeginTransactionRequest) String() string {
 func (*BeginTransactionRequest) ProtoMessage() {}
 
 func (x *BeginTransactionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[98]
+	mi := &file_varvepb_varve_proto_msgTypes[111]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7628,7 +8514,7 @@ func (x *BeginTransactionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginTransactionRequest.ProtoReflect.Descriptor instead.
 func (*BeginTransactionRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{98}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{111}
 }
 
 func (x *BeginTransactionRequest) GetNamespace() string {
@@ -7732,7 +8618,7 @@ type CommitTransactionRequest struct {
 
 func (x *CommitTransactionRequest) Reset() {
 	*x = CommitTransactionRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[99]
+	mi := &file_varvepb_varve_proto_msgTypes[112]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7744,7 +8630,7 @@ func (x *CommitTransactionRequest) String() string {
 func (*CommitTransactionRequest) ProtoMessage() {}
 
 func (x *CommitTransactionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[99]
+	mi := &file_varvepb_varve_proto_msgTypes[112]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7757,7 +8643,7 @@ func (x *CommitTransactionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitTransactionRequest.ProtoReflect.Descriptor instead.
 func (*CommitTransactionRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{99}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{112}
 }
 
 func (x *CommitTransactionRequest) GetNamespace() string {
@@ -7809,7 +8695,7 @@ type TransactionRequest struct {
 
 func (x *TransactionRequest) Reset() {
 	*x = TransactionRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[100]
+	mi := &file_varvepb_varve_proto_msgTypes[113]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7821,7 +8707,7 @@ func (x *TransactionRequest) String() string {
 func (*TransactionRequest) ProtoMessage() {}
 
 func (x *TransactionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[100]
+	mi := &file_varvepb_varve_proto_msgTypes[113]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7834,7 +8720,7 @@ func (x *TransactionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionRequest.ProtoReflect.Descriptor instead.
 func (*TransactionRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{100}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{113}
 }
 
 func (x *TransactionRequest) GetNamespace() string {
@@ -7873,7 +8759,7 @@ type AbortTransactionResponse struct {
 
 func (x *AbortTransactionResponse) Reset() {
 	*x = AbortTransactionResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[101]
+	mi := &file_varvepb_varve_proto_msgTypes[114]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7885,7 +8771,7 @@ func (x *AbortTransactionResponse) String() string {
 func (*AbortTransactionResponse) ProtoMessage() {}
 
 func (x *AbortTransactionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[101]
+	mi := &file_varvepb_varve_proto_msgTypes[114]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7898,7 +8784,7 @@ func (x *AbortTransactionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortTransactionResponse.ProtoReflect.Descriptor instead.
 func (*AbortTransactionResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{101}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{114}
 }
 
 type ListTransactionsRequest struct {
@@ -7919,7 +8805,7 @@ type ListTransactionsRequest struct {
 
 func (x *ListTransactionsRequest) Reset() {
 	*x = ListTransactionsRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[102]
+	mi := &file_varvepb_varve_proto_msgTypes[115]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7931,7 +8817,7 @@ func (x *ListTransactionsRequest) String() string {
 func (*ListTransactionsRequest) ProtoMessage() {}
 
 func (x *ListTransactionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[102]
+	mi := &file_varvepb_varve_proto_msgTypes[115]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7944,7 +8830,7 @@ func (x *ListTransactionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTransactionsRequest.ProtoReflect.Descriptor instead.
 func (*ListTransactionsRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{102}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{115}
 }
 
 func (x *ListTransactionsRequest) GetNamespace() string {
@@ -8002,7 +8888,7 @@ type ListTransactionsResponse struct {
 
 func (x *ListTransactionsResponse) Reset() {
 	*x = ListTransactionsResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[103]
+	mi := &file_varvepb_varve_proto_msgTypes[116]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8014,7 +8900,7 @@ func (x *ListTransactionsResponse) String() string {
 func (*ListTransactionsResponse) ProtoMessage() {}
 
 func (x *ListTransactionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[103]
+	mi := &file_varvepb_varve_proto_msgTypes[116]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8027,7 +8913,7 @@ func (x *ListTransactionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTransactionsResponse.ProtoReflect.Descriptor instead.
 func (*ListTransactionsResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{103}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{116}
 }
 
 func (x *ListTransactionsResponse) GetTransactions() []*Transaction {
@@ -8073,7 +8959,7 @@ type Transaction struct {
 
 func (x *Transaction) Reset() {
 	*x = Transaction{}
-	mi := &file_varvepb_varve_proto_msgTypes[104]
+	mi := &file_varvepb_varve_proto_msgTypes[117]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8085,7 +8971,7 @@ func (x *Transaction) String() string {
 func (*Transaction) ProtoMessage() {}
 
 func (x *Transaction) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[104]
+	mi := &file_varvepb_varve_proto_msgTypes[117]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8098,7 +8984,7 @@ func (x *Transaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transaction.ProtoReflect.Descriptor instead.
 func (*Transaction) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{104}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{117}
 }
 
 func (x *Transaction) GetRef() string {
@@ -8182,7 +9068,7 @@ type AuditRequest struct {
 
 func (x *AuditRequest) Reset() {
 	*x = AuditRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[105]
+	mi := &file_varvepb_varve_proto_msgTypes[118]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8194,7 +9080,7 @@ func (x *AuditRequest) String() string {
 func (*AuditRequest) ProtoMessage() {}
 
 func (x *AuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[105]
+	mi := &file_varvepb_varve_proto_msgTypes[118]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8207,7 +9093,7 @@ func (x *AuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRequest.ProtoReflect.Descriptor instead.
 func (*AuditRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{105}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{118}
 }
 
 func (x *AuditRequest) GetNamespace() string {
@@ -8250,7 +9136,7 @@ type AuditResponse struct {
 
 func (x *AuditResponse) Reset() {
 	*x = AuditResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[106]
+	mi := &file_varvepb_varve_proto_msgTypes[119]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8262,7 +9148,7 @@ func (x *AuditResponse) String() string {
 func (*AuditResponse) ProtoMessage() {}
 
 func (x *AuditResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[106]
+	mi := &file_varvepb_varve_proto_msgTypes[119]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8275,7 +9161,7 @@ func (x *AuditResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditResponse.ProtoReflect.Descriptor instead.
 func (*AuditResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{106}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{119}
 }
 
 func (x *AuditResponse) GetClean() bool {
@@ -8393,7 +9279,7 @@ type FeedRequest struct {
 
 func (x *FeedRequest) Reset() {
 	*x = FeedRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[107]
+	mi := &file_varvepb_varve_proto_msgTypes[120]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8405,7 +9291,7 @@ func (x *FeedRequest) String() string {
 func (*FeedRequest) ProtoMessage() {}
 
 func (x *FeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[107]
+	mi := &file_varvepb_varve_proto_msgTypes[120]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8418,7 +9304,7 @@ func (x *FeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedRequest.ProtoReflect.Descriptor instead.
 func (*FeedRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{107}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{120}
 }
 
 func (x *FeedRequest) GetNamespace() string {
@@ -8495,7 +9381,7 @@ type FeedResponse struct {
 
 func (x *FeedResponse) Reset() {
 	*x = FeedResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[108]
+	mi := &file_varvepb_varve_proto_msgTypes[121]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8507,7 +9393,7 @@ func (x *FeedResponse) String() string {
 func (*FeedResponse) ProtoMessage() {}
 
 func (x *FeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[108]
+	mi := &file_varvepb_varve_proto_msgTypes[121]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8520,7 +9406,7 @@ func (x *FeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedResponse.ProtoReflect.Descriptor instead.
 func (*FeedResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{108}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{121}
 }
 
 func (x *FeedResponse) GetVersions() []*FeedVersion {
@@ -8576,7 +9462,7 @@ type FeedKeysRequest struct {
 
 func (x *FeedKeysRequest) Reset() {
 	*x = FeedKeysRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[109]
+	mi := &file_varvepb_varve_proto_msgTypes[122]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8588,7 +9474,7 @@ func (x *FeedKeysRequest) String() string {
 func (*FeedKeysRequest) ProtoMessage() {}
 
 func (x *FeedKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[109]
+	mi := &file_varvepb_varve_proto_msgTypes[122]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8601,7 +9487,7 @@ func (x *FeedKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedKeysRequest.ProtoReflect.Descriptor instead.
 func (*FeedKeysRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{109}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{122}
 }
 
 func (x *FeedKeysRequest) GetNamespace() string {
@@ -8633,7 +9519,7 @@ type UsedKeys struct {
 
 func (x *UsedKeys) Reset() {
 	*x = UsedKeys{}
-	mi := &file_varvepb_varve_proto_msgTypes[110]
+	mi := &file_varvepb_varve_proto_msgTypes[123]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8645,7 +9531,7 @@ func (x *UsedKeys) String() string {
 func (*UsedKeys) ProtoMessage() {}
 
 func (x *UsedKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[110]
+	mi := &file_varvepb_varve_proto_msgTypes[123]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8658,7 +9544,7 @@ func (x *UsedKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsedKeys.ProtoReflect.Descriptor instead.
 func (*UsedKeys) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{110}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{123}
 }
 
 func (x *UsedKeys) GetListed() []*UsedKey {
@@ -8695,7 +9581,7 @@ type UsedKey struct {
 
 func (x *UsedKey) Reset() {
 	*x = UsedKey{}
-	mi := &file_varvepb_varve_proto_msgTypes[111]
+	mi := &file_varvepb_varve_proto_msgTypes[124]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8707,7 +9593,7 @@ func (x *UsedKey) String() string {
 func (*UsedKey) ProtoMessage() {}
 
 func (x *UsedKey) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[111]
+	mi := &file_varvepb_varve_proto_msgTypes[124]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8720,7 +9606,7 @@ func (x *UsedKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsedKey.ProtoReflect.Descriptor instead.
 func (*UsedKey) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{111}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{124}
 }
 
 func (x *UsedKey) GetSha256() []byte {
@@ -8755,7 +9641,7 @@ type KeysPlace struct {
 
 func (x *KeysPlace) Reset() {
 	*x = KeysPlace{}
-	mi := &file_varvepb_varve_proto_msgTypes[112]
+	mi := &file_varvepb_varve_proto_msgTypes[125]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8767,7 +9653,7 @@ func (x *KeysPlace) String() string {
 func (*KeysPlace) ProtoMessage() {}
 
 func (x *KeysPlace) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[112]
+	mi := &file_varvepb_varve_proto_msgTypes[125]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8780,7 +9666,7 @@ func (x *KeysPlace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeysPlace.ProtoReflect.Descriptor instead.
 func (*KeysPlace) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{112}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{125}
 }
 
 func (x *KeysPlace) GetLoggedMs() uint64 {
@@ -8810,7 +9696,7 @@ type EndedBranches struct {
 
 func (x *EndedBranches) Reset() {
 	*x = EndedBranches{}
-	mi := &file_varvepb_varve_proto_msgTypes[113]
+	mi := &file_varvepb_varve_proto_msgTypes[126]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8822,7 +9708,7 @@ func (x *EndedBranches) String() string {
 func (*EndedBranches) ProtoMessage() {}
 
 func (x *EndedBranches) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[113]
+	mi := &file_varvepb_varve_proto_msgTypes[126]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8835,7 +9721,7 @@ func (x *EndedBranches) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedBranches.ProtoReflect.Descriptor instead.
 func (*EndedBranches) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{113}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{126}
 }
 
 func (x *EndedBranches) GetListed() []*EndedBranch {
@@ -8867,7 +9753,7 @@ type EndedBranch struct {
 
 func (x *EndedBranch) Reset() {
 	*x = EndedBranch{}
-	mi := &file_varvepb_varve_proto_msgTypes[114]
+	mi := &file_varvepb_varve_proto_msgTypes[127]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8879,7 +9765,7 @@ func (x *EndedBranch) String() string {
 func (*EndedBranch) ProtoMessage() {}
 
 func (x *EndedBranch) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[114]
+	mi := &file_varvepb_varve_proto_msgTypes[127]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8892,7 +9778,7 @@ func (x *EndedBranch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedBranch.ProtoReflect.Descriptor instead.
 func (*EndedBranch) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{114}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{127}
 }
 
 func (x *EndedBranch) GetName() string {
@@ -8947,7 +9833,7 @@ type Deletions struct {
 
 func (x *Deletions) Reset() {
 	*x = Deletions{}
-	mi := &file_varvepb_varve_proto_msgTypes[115]
+	mi := &file_varvepb_varve_proto_msgTypes[128]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8959,7 +9845,7 @@ func (x *Deletions) String() string {
 func (*Deletions) ProtoMessage() {}
 
 func (x *Deletions) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[115]
+	mi := &file_varvepb_varve_proto_msgTypes[128]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8972,7 +9858,7 @@ func (x *Deletions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deletions.ProtoReflect.Descriptor instead.
 func (*Deletions) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{115}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{128}
 }
 
 func (x *Deletions) GetUpTo() uint64 {
@@ -9021,7 +9907,7 @@ type Deletion struct {
 
 func (x *Deletion) Reset() {
 	*x = Deletion{}
-	mi := &file_varvepb_varve_proto_msgTypes[116]
+	mi := &file_varvepb_varve_proto_msgTypes[129]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9033,7 +9919,7 @@ func (x *Deletion) String() string {
 func (*Deletion) ProtoMessage() {}
 
 func (x *Deletion) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[116]
+	mi := &file_varvepb_varve_proto_msgTypes[129]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9046,7 +9932,7 @@ func (x *Deletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deletion.ProtoReflect.Descriptor instead.
 func (*Deletion) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{116}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{129}
 }
 
 func (x *Deletion) GetPath() string {
@@ -9089,7 +9975,7 @@ type FeedVersion struct {
 
 func (x *FeedVersion) Reset() {
 	*x = FeedVersion{}
-	mi := &file_varvepb_varve_proto_msgTypes[117]
+	mi := &file_varvepb_varve_proto_msgTypes[130]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9101,7 +9987,7 @@ func (x *FeedVersion) String() string {
 func (*FeedVersion) ProtoMessage() {}
 
 func (x *FeedVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[117]
+	mi := &file_varvepb_varve_proto_msgTypes[130]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9114,7 +10000,7 @@ func (x *FeedVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedVersion.ProtoReflect.Descriptor instead.
 func (*FeedVersion) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{117}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{130}
 }
 
 func (x *FeedVersion) GetEntry() *LogEntry {
@@ -9174,7 +10060,7 @@ type FeedChange struct {
 
 func (x *FeedChange) Reset() {
 	*x = FeedChange{}
-	mi := &file_varvepb_varve_proto_msgTypes[118]
+	mi := &file_varvepb_varve_proto_msgTypes[131]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9186,7 +10072,7 @@ func (x *FeedChange) String() string {
 func (*FeedChange) ProtoMessage() {}
 
 func (x *FeedChange) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[118]
+	mi := &file_varvepb_varve_proto_msgTypes[131]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9199,7 +10085,7 @@ func (x *FeedChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedChange.ProtoReflect.Descriptor instead.
 func (*FeedChange) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{118}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{131}
 }
 
 func (x *FeedChange) GetFile() *File {
@@ -9249,7 +10135,7 @@ type MergeRules struct {
 
 func (x *MergeRules) Reset() {
 	*x = MergeRules{}
-	mi := &file_varvepb_varve_proto_msgTypes[119]
+	mi := &file_varvepb_varve_proto_msgTypes[132]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9261,7 +10147,7 @@ func (x *MergeRules) String() string {
 func (*MergeRules) ProtoMessage() {}
 
 func (x *MergeRules) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[119]
+	mi := &file_varvepb_varve_proto_msgTypes[132]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9274,7 +10160,7 @@ func (x *MergeRules) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeRules.ProtoReflect.Descriptor instead.
 func (*MergeRules) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{119}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{132}
 }
 
 func (x *MergeRules) GetConditional() bool {
@@ -9330,7 +10216,7 @@ type Mirror struct {
 
 func (x *Mirror) Reset() {
 	*x = Mirror{}
-	mi := &file_varvepb_varve_proto_msgTypes[120]
+	mi := &file_varvepb_varve_proto_msgTypes[133]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9342,7 +10228,7 @@ func (x *Mirror) String() string {
 func (*Mirror) ProtoMessage() {}
 
 func (x *Mirror) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[120]
+	mi := &file_varvepb_varve_proto_msgTypes[133]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9355,7 +10241,7 @@ func (x *Mirror) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mirror.ProtoReflect.Descriptor instead.
 func (*Mirror) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{120}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{133}
 }
 
 func (x *Mirror) GetSourceId() uint64 {
@@ -9412,7 +10298,7 @@ type StagedVersion struct {
 
 func (x *StagedVersion) Reset() {
 	*x = StagedVersion{}
-	mi := &file_varvepb_varve_proto_msgTypes[121]
+	mi := &file_varvepb_varve_proto_msgTypes[134]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9424,7 +10310,7 @@ func (x *StagedVersion) String() string {
 func (*StagedVersion) ProtoMessage() {}
 
 func (x *StagedVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[121]
+	mi := &file_varvepb_varve_proto_msgTypes[134]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9437,7 +10323,7 @@ func (x *StagedVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagedVersion.ProtoReflect.Descriptor instead.
 func (*StagedVersion) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{121}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{134}
 }
 
 func (x *StagedVersion) GetEntry() *LogEntry {
@@ -9487,7 +10373,7 @@ type ImportRequest struct {
 
 func (x *ImportRequest) Reset() {
 	*x = ImportRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[122]
+	mi := &file_varvepb_varve_proto_msgTypes[135]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9499,7 +10385,7 @@ func (x *ImportRequest) String() string {
 func (*ImportRequest) ProtoMessage() {}
 
 func (x *ImportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[122]
+	mi := &file_varvepb_varve_proto_msgTypes[135]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9512,7 +10398,7 @@ func (x *ImportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportRequest.ProtoReflect.Descriptor instead.
 func (*ImportRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{122}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{135}
 }
 
 func (x *ImportRequest) GetNamespace() string {
@@ -9729,7 +10615,7 @@ type ImportVersions struct {
 
 func (x *ImportVersions) Reset() {
 	*x = ImportVersions{}
-	mi := &file_varvepb_varve_proto_msgTypes[123]
+	mi := &file_varvepb_varve_proto_msgTypes[136]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9741,7 +10627,7 @@ func (x *ImportVersions) String() string {
 func (*ImportVersions) ProtoMessage() {}
 
 func (x *ImportVersions) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[123]
+	mi := &file_varvepb_varve_proto_msgTypes[136]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9754,7 +10640,7 @@ func (x *ImportVersions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportVersions.ProtoReflect.Descriptor instead.
 func (*ImportVersions) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{123}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{136}
 }
 
 func (x *ImportVersions) GetVersions() []*FeedVersion {
@@ -9775,7 +10661,7 @@ type ImportBegin struct {
 
 func (x *ImportBegin) Reset() {
 	*x = ImportBegin{}
-	mi := &file_varvepb_varve_proto_msgTypes[124]
+	mi := &file_varvepb_varve_proto_msgTypes[137]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9787,7 +10673,7 @@ func (x *ImportBegin) String() string {
 func (*ImportBegin) ProtoMessage() {}
 
 func (x *ImportBegin) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[124]
+	mi := &file_varvepb_varve_proto_msgTypes[137]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9800,7 +10686,7 @@ func (x *ImportBegin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportBegin.ProtoReflect.Descriptor instead.
 func (*ImportBegin) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{124}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{137}
 }
 
 func (x *ImportBegin) GetBranch() *Transaction {
@@ -9825,7 +10711,7 @@ type ImportPart struct {
 
 func (x *ImportPart) Reset() {
 	*x = ImportPart{}
-	mi := &file_varvepb_varve_proto_msgTypes[125]
+	mi := &file_varvepb_varve_proto_msgTypes[138]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9837,7 +10723,7 @@ func (x *ImportPart) String() string {
 func (*ImportPart) ProtoMessage() {}
 
 func (x *ImportPart) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[125]
+	mi := &file_varvepb_varve_proto_msgTypes[138]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9850,7 +10736,7 @@ func (x *ImportPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportPart.ProtoReflect.Descriptor instead.
 func (*ImportPart) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{125}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{138}
 }
 
 func (x *ImportPart) GetTransaction() string {
@@ -9893,7 +10779,7 @@ type ImportLost struct {
 
 func (x *ImportLost) Reset() {
 	*x = ImportLost{}
-	mi := &file_varvepb_varve_proto_msgTypes[126]
+	mi := &file_varvepb_varve_proto_msgTypes[139]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9905,7 +10791,7 @@ func (x *ImportLost) String() string {
 func (*ImportLost) ProtoMessage() {}
 
 func (x *ImportLost) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[126]
+	mi := &file_varvepb_varve_proto_msgTypes[139]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9918,7 +10804,7 @@ func (x *ImportLost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportLost.ProtoReflect.Descriptor instead.
 func (*ImportLost) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{126}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{139}
 }
 
 func (x *ImportLost) GetTransaction() string {
@@ -9945,7 +10831,7 @@ type ImportSnapshots struct {
 
 func (x *ImportSnapshots) Reset() {
 	*x = ImportSnapshots{}
-	mi := &file_varvepb_varve_proto_msgTypes[127]
+	mi := &file_varvepb_varve_proto_msgTypes[140]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9957,7 +10843,7 @@ func (x *ImportSnapshots) String() string {
 func (*ImportSnapshots) ProtoMessage() {}
 
 func (x *ImportSnapshots) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[127]
+	mi := &file_varvepb_varve_proto_msgTypes[140]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9970,7 +10856,7 @@ func (x *ImportSnapshots) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportSnapshots.ProtoReflect.Descriptor instead.
 func (*ImportSnapshots) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{127}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{140}
 }
 
 func (x *ImportSnapshots) GetSnapshots() []*Snapshot {
@@ -9991,7 +10877,7 @@ type ImportKept struct {
 
 func (x *ImportKept) Reset() {
 	*x = ImportKept{}
-	mi := &file_varvepb_varve_proto_msgTypes[128]
+	mi := &file_varvepb_varve_proto_msgTypes[141]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10003,7 +10889,7 @@ func (x *ImportKept) String() string {
 func (*ImportKept) ProtoMessage() {}
 
 func (x *ImportKept) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[128]
+	mi := &file_varvepb_varve_proto_msgTypes[141]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10016,7 +10902,7 @@ func (x *ImportKept) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportKept.ProtoReflect.Descriptor instead.
 func (*ImportKept) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{128}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{141}
 }
 
 func (x *ImportKept) GetListed() []*Kept {
@@ -10043,7 +10929,7 @@ type ImportFinish struct {
 
 func (x *ImportFinish) Reset() {
 	*x = ImportFinish{}
-	mi := &file_varvepb_varve_proto_msgTypes[129]
+	mi := &file_varvepb_varve_proto_msgTypes[142]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10055,7 +10941,7 @@ func (x *ImportFinish) String() string {
 func (*ImportFinish) ProtoMessage() {}
 
 func (x *ImportFinish) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[129]
+	mi := &file_varvepb_varve_proto_msgTypes[142]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10068,7 +10954,7 @@ func (x *ImportFinish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportFinish.ProtoReflect.Descriptor instead.
 func (*ImportFinish) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{129}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{142}
 }
 
 func (x *ImportFinish) GetHead() uint64 {
@@ -10107,7 +10993,7 @@ type GetUpgradeRequest struct {
 
 func (x *GetUpgradeRequest) Reset() {
 	*x = GetUpgradeRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[130]
+	mi := &file_varvepb_varve_proto_msgTypes[143]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10119,7 +11005,7 @@ func (x *GetUpgradeRequest) String() string {
 func (*GetUpgradeRequest) ProtoMessage() {}
 
 func (x *GetUpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[130]
+	mi := &file_varvepb_varve_proto_msgTypes[143]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10132,7 +11018,7 @@ func (x *GetUpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUpgradeRequest.ProtoReflect.Descriptor instead.
 func (*GetUpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{130}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{143}
 }
 
 type FinishUpgradeRequest struct {
@@ -10143,7 +11029,7 @@ type FinishUpgradeRequest struct {
 
 func (x *FinishUpgradeRequest) Reset() {
 	*x = FinishUpgradeRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[131]
+	mi := &file_varvepb_varve_proto_msgTypes[144]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10155,7 +11041,7 @@ func (x *FinishUpgradeRequest) String() string {
 func (*FinishUpgradeRequest) ProtoMessage() {}
 
 func (x *FinishUpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[131]
+	mi := &file_varvepb_varve_proto_msgTypes[144]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10168,7 +11054,7 @@ func (x *FinishUpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishUpgradeRequest.ProtoReflect.Descriptor instead.
 func (*FinishUpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{131}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{144}
 }
 
 type Upgrade struct {
@@ -10191,7 +11077,7 @@ type Upgrade struct {
 
 func (x *Upgrade) Reset() {
 	*x = Upgrade{}
-	mi := &file_varvepb_varve_proto_msgTypes[132]
+	mi := &file_varvepb_varve_proto_msgTypes[145]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10203,7 +11089,7 @@ func (x *Upgrade) String() string {
 func (*Upgrade) ProtoMessage() {}
 
 func (x *Upgrade) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[132]
+	mi := &file_varvepb_varve_proto_msgTypes[145]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10216,7 +11102,7 @@ func (x *Upgrade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upgrade.ProtoReflect.Descriptor instead.
 func (*Upgrade) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{132}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{145}
 }
 
 func (x *Upgrade) GetLevel() uint32 {
@@ -10282,7 +11168,7 @@ type LeftBehind struct {
 
 func (x *LeftBehind) Reset() {
 	*x = LeftBehind{}
-	mi := &file_varvepb_varve_proto_msgTypes[133]
+	mi := &file_varvepb_varve_proto_msgTypes[146]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10294,7 +11180,7 @@ func (x *LeftBehind) String() string {
 func (*LeftBehind) ProtoMessage() {}
 
 func (x *LeftBehind) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[133]
+	mi := &file_varvepb_varve_proto_msgTypes[146]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10307,7 +11193,7 @@ func (x *LeftBehind) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeftBehind.ProtoReflect.Descriptor instead.
 func (*LeftBehind) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{133}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{146}
 }
 
 func (x *LeftBehind) GetWhat() string {
@@ -10343,7 +11229,7 @@ type NodeBuild struct {
 
 func (x *NodeBuild) Reset() {
 	*x = NodeBuild{}
-	mi := &file_varvepb_varve_proto_msgTypes[134]
+	mi := &file_varvepb_varve_proto_msgTypes[147]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10355,7 +11241,7 @@ func (x *NodeBuild) String() string {
 func (*NodeBuild) ProtoMessage() {}
 
 func (x *NodeBuild) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[134]
+	mi := &file_varvepb_varve_proto_msgTypes[147]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10368,7 +11254,7 @@ func (x *NodeBuild) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeBuild.ProtoReflect.Descriptor instead.
 func (*NodeBuild) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{134}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{147}
 }
 
 func (x *NodeBuild) GetName() string {
@@ -10462,7 +11348,7 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12%\n" +
 	"\x05right\x18\x02 \x01(\x0e2\x0f.varve.v1.RightR\x05right\x12\x1b\n" +
 	"\bsnapshot\x18\xaf\x01 \x01(\tR\bsnapshot\x12\x17\n" +
-	"\x06folder\x18\xb0\x01 \x01(\tR\x06folder\"\xda\x01\n" +
+	"\x06folder\x18\xb0\x01 \x01(\tR\x06folder\"\x81\x03\n" +
 	"\x03Key\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -10473,7 +11359,12 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\x06grants\x18\x05 \x03(\v2\x0f.varve.v1.GrantR\x06grants\x12\x1e\n" +
 	"\n" +
 	"unheard_by\x18\xd7\x01 \x03(\tR\tunheardBy\x12\"\n" +
-	"\fexpires_unix\x18\xaf\x01 \x01(\x03R\vexpiresUnix\"\x9f\x01\n" +
+	"\fexpires_unix\x18\xaf\x01 \x01(\x03R\vexpiresUnix\x12\x13\n" +
+	"\x04note\x18\xb0\x01 \x01(\tR\x04note\x12\x1c\n" +
+	"\tshared_by\x18\xb1\x01 \x01(\tR\bsharedBy\x12\x11\n" +
+	"\x03url\x18\xb2\x01 \x01(\tR\x03url\x12<\n" +
+	"\x1aprevious_secret_until_unix\x18\xb3\x01 \x01(\x03R\x17previousSecretUntilUnix\x12!\n" +
+	"\vauthorities\x18\xb4\x01 \x01(\tR\vauthorities\"\x9f\x01\n" +
 	"\x10CreateKeyRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05admin\x18\x02 \x01(\bR\x05admin\x12'\n" +
@@ -10499,7 +11390,71 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\n" +
 	"seen_epoch\x18d \x01(\x04H\x00R\tseenEpoch\x88\x01\x01B\r\n" +
 	"\v_seen_epoch\"\x13\n" +
-	"\x11SetPublicResponse\"\x0f\n" +
+	"\x11SetPublicResponse\"\x98\x01\n" +
+	"\x10RotateKeyRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
+	"\x0foverlap_seconds\x18\x02 \x01(\x04R\x0eoverlapSeconds\x12\x14\n" +
+	"\x05nonce\x18\x03 \x01(\fR\x05nonce\x12\"\n" +
+	"\n" +
+	"seen_epoch\x18d \x01(\x04H\x00R\tseenEpoch\x88\x01\x01B\r\n" +
+	"\v_seen_epoch\"/\n" +
+	"\x12RotateTokenRequest\x12\x19\n" +
+	"\btoken_id\x18\x01 \x01(\tR\atokenId\"\x83\x01\n" +
+	"\rTokenRotation\x12,\n" +
+	"\x12nodes_without_next\x18\x01 \x03(\tR\x10nodesWithoutNext\x12$\n" +
+	"\x0enodes_with_old\x18\x02 \x03(\tR\fnodesWithOld\x12\x1e\n" +
+	"\vkeys_on_old\x18\x03 \x03(\tR\tkeysOnOld\"\xb3\x01\n" +
+	"\x12CreateShareRequest\x12\x1c\n" +
+	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x1a\n" +
+	"\bsnapshot\x18\x02 \x01(\tR\bsnapshot\x12\x16\n" +
+	"\x06folder\x18\x03 \x01(\tR\x06folder\x12!\n" +
+	"\flife_seconds\x18\x04 \x01(\x04R\vlifeSeconds\x12\x12\n" +
+	"\x04note\x18\x05 \x01(\tR\x04note\x12\x14\n" +
+	"\x05nonce\x18\x06 \x01(\fR\x05nonce\"1\n" +
+	"\x11ListSharesRequest\x12\x1c\n" +
+	"\tnamespace\x18\x01 \x01(\tR\tnamespace\"F\n" +
+	"\x12RevokeShareRequest\x12\x1c\n" +
+	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"g\n" +
+	"\aCredits\x12\x14\n" +
+	"\x05title\x18\x01 \x01(\tR\x05title\x12\x1a\n" +
+	"\bcreators\x18\x02 \x03(\tR\bcreators\x12\x18\n" +
+	"\alicense\x18\x03 \x01(\tR\alicense\x12\x10\n" +
+	"\x03doi\x18\x04 \x01(\tR\x03doi\"\xfb\x02\n" +
+	"\vPublication\x12\x1c\n" +
+	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x1a\n" +
+	"\bsnapshot\x18\x02 \x01(\tR\bsnapshot\x12+\n" +
+	"\acredits\x18\x03 \x01(\v2\x11.varve.v1.CreditsR\acredits\x12\x10\n" +
+	"\x03url\x18\x04 \x01(\tR\x03url\x12\x18\n" +
+	"\aversion\x18\x05 \x01(\x04R\aversion\x12*\n" +
+	"\x11committed_unix_ms\x18\x06 \x01(\x03R\x0fcommittedUnixMs\x12*\n" +
+	"\x11published_unix_ms\x18\a \x01(\x03R\x0fpublishedUnixMs\x12\x14\n" +
+	"\x05files\x18\b \x01(\x04R\x05files\x12\x14\n" +
+	"\x05bytes\x18\t \x01(\x04R\x05bytes\x12\x16\n" +
+	"\x06digest\x18\n" +
+	" \x01(\tR\x06digest\x12%\n" +
+	"\x0emanifest_bytes\x18\v \x01(\x04R\rmanifestBytes\x12\x16\n" +
+	"\x06folder\x18\f \x01(\tR\x06folder\"\xb2\x01\n" +
+	"\x16PublishSnapshotRequest\x12\x1c\n" +
+	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x1a\n" +
+	"\bsnapshot\x18\x02 \x01(\tR\bsnapshot\x12+\n" +
+	"\acredits\x18\x03 \x01(\v2\x11.varve.v1.CreditsR\acredits\x12\"\n" +
+	"\n" +
+	"seen_epoch\x18d \x01(\x04H\x00R\tseenEpoch\x88\x01\x01B\r\n" +
+	"\v_seen_epoch\"\x87\x01\n" +
+	"\x18UnpublishSnapshotRequest\x12\x1c\n" +
+	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x1a\n" +
+	"\bsnapshot\x18\x02 \x01(\tR\bsnapshot\x12\"\n" +
+	"\n" +
+	"seen_epoch\x18d \x01(\x04H\x00R\tseenEpoch\x88\x01\x01B\r\n" +
+	"\v_seen_epoch\"\x1b\n" +
+	"\x19UnpublishSnapshotResponse\"S\n" +
+	"\x17ListPublicationsRequest\x12\x1c\n" +
+	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x1a\n" +
+	"\bsnapshot\x18\x02 \x01(\tR\bsnapshot\"\x82\x01\n" +
+	"\x18ListPublicationsResponse\x129\n" +
+	"\fpublications\x18\x01 \x03(\v2\x15.varve.v1.PublicationR\fpublications\x12+\n" +
+	"\x11public_namespaces\x18\x02 \x03(\tR\x10publicNamespaces\"\x0f\n" +
 	"\rStatusRequest\"\x9c\f\n" +
 	"\x0eStatusResponse\x12\x1d\n" +
 	"\n" +
@@ -11282,7 +12237,7 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\x04NONE\x10\x00\x12\b\n" +
 	"\x04READ\x10\x01\x12\t\n" +
 	"\x05WRITE\x10\x02\x12\t\n" +
-	"\x05ADMIN\x10\x032\xd9\x16\n" +
+	"\x05ADMIN\x10\x032\x9b\x1b\n" +
 	"\x05Varve\x125\n" +
 	"\x04Init\x12\x15.varve.v1.InitRequest\x1a\x16.varve.v1.InitResponse\x12;\n" +
 	"\x06Status\x12\x17.varve.v1.StatusRequest\x1a\x18.varve.v1.StatusResponse\x12D\n" +
@@ -11301,7 +12256,16 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\tUpdateKey\x12\x1a.varve.v1.UpdateKeyRequest\x1a\r.varve.v1.Key\x126\n" +
 	"\tRevokeKey\x12\x1a.varve.v1.RevokeKeyRequest\x1a\r.varve.v1.Key\x12A\n" +
 	"\bListKeys\x12\x19.varve.v1.ListKeysRequest\x1a\x1a.varve.v1.ListKeysResponse\x12D\n" +
-	"\tSetPublic\x12\x1a.varve.v1.SetPublicRequest\x1a\x1b.varve.v1.SetPublicResponse\x12H\n" +
+	"\tSetPublic\x12\x1a.varve.v1.SetPublicRequest\x1a\x1b.varve.v1.SetPublicResponse\x126\n" +
+	"\tRotateKey\x12\x1a.varve.v1.RotateKeyRequest\x1a\r.varve.v1.Key\x12D\n" +
+	"\vRotateToken\x12\x1c.varve.v1.RotateTokenRequest\x1a\x17.varve.v1.TokenRotation\x12:\n" +
+	"\vCreateShare\x12\x1c.varve.v1.CreateShareRequest\x1a\r.varve.v1.Key\x12E\n" +
+	"\n" +
+	"ListShares\x12\x1b.varve.v1.ListSharesRequest\x1a\x1a.varve.v1.ListKeysResponse\x12:\n" +
+	"\vRevokeShare\x12\x1c.varve.v1.RevokeShareRequest\x1a\r.varve.v1.Key\x12J\n" +
+	"\x0fPublishSnapshot\x12 .varve.v1.PublishSnapshotRequest\x1a\x15.varve.v1.Publication\x12\\\n" +
+	"\x11UnpublishSnapshot\x12\".varve.v1.UnpublishSnapshotRequest\x1a#.varve.v1.UnpublishSnapshotResponse\x12Y\n" +
+	"\x10ListPublications\x12!.varve.v1.ListPublicationsRequest\x1a\".varve.v1.ListPublicationsResponse\x12H\n" +
 	"\x0fCreateNamespace\x12 .varve.v1.CreateNamespaceRequest\x1a\x13.varve.v1.Namespace\x12B\n" +
 	"\fGetNamespace\x12\x1d.varve.v1.GetNamespaceRequest\x1a\x13.varve.v1.Namespace\x12S\n" +
 	"\x0eListNamespaces\x12\x1f.varve.v1.ListNamespacesRequest\x1a .varve.v1.ListNamespacesResponse\x12H\n" +
@@ -11344,358 +12308,390 @@ func file_varvepb_varve_proto_rawDescGZIP() []byte {
 }
 
 var file_varvepb_varve_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_varvepb_varve_proto_msgTypes = make([]protoimpl.MessageInfo, 141)
+var file_varvepb_varve_proto_msgTypes = make([]protoimpl.MessageInfo, 154)
 var file_varvepb_varve_proto_goTypes = []any{
-	(Right)(0),                       // 0: varve.v1.Right
-	(EndedBranch_Role)(0),            // 1: varve.v1.EndedBranch.Role
-	(Deletion_Scope)(0),              // 2: varve.v1.Deletion.Scope
-	(*Failure)(nil),                  // 3: varve.v1.Failure
-	(*Error)(nil),                    // 4: varve.v1.Error
-	(*PathVersion)(nil),              // 5: varve.v1.PathVersion
-	(*RequestId)(nil),                // 6: varve.v1.RequestId
-	(*Outcome)(nil),                  // 7: varve.v1.Outcome
-	(*InitRequest)(nil),              // 8: varve.v1.InitRequest
-	(*InitResponse)(nil),             // 9: varve.v1.InitResponse
-	(*ListLostRequest)(nil),          // 10: varve.v1.ListLostRequest
-	(*ListLostResponse)(nil),         // 11: varve.v1.ListLostResponse
-	(*LostFile)(nil),                 // 12: varve.v1.LostFile
-	(*Grant)(nil),                    // 13: varve.v1.Grant
-	(*Key)(nil),                      // 14: varve.v1.Key
-	(*CreateKeyRequest)(nil),         // 15: varve.v1.CreateKeyRequest
-	(*UpdateKeyRequest)(nil),         // 16: varve.v1.UpdateKeyRequest
-	(*RevokeKeyRequest)(nil),         // 17: varve.v1.RevokeKeyRequest
-	(*ListKeysRequest)(nil),          // 18: varve.v1.ListKeysRequest
-	(*ListKeysResponse)(nil),         // 19: varve.v1.ListKeysResponse
-	(*SetPublicRequest)(nil),         // 20: varve.v1.SetPublicRequest
-	(*SetPublicResponse)(nil),        // 21: varve.v1.SetPublicResponse
-	(*StatusRequest)(nil),            // 22: varve.v1.StatusRequest
-	(*StatusResponse)(nil),           // 23: varve.v1.StatusResponse
-	(*Balance)(nil),                  // 24: varve.v1.Balance
-	(*Zone)(nil),                     // 25: varve.v1.Zone
-	(*Margin)(nil),                   // 26: varve.v1.Margin
-	(*RepairProgress)(nil),           // 27: varve.v1.RepairProgress
-	(*Backlog)(nil),                  // 28: varve.v1.Backlog
-	(*HotNamespace)(nil),             // 29: varve.v1.HotNamespace
-	(*OpenTransactions)(nil),         // 30: varve.v1.OpenTransactions
-	(*Forecast)(nil),                 // 31: varve.v1.Forecast
-	(*Growth)(nil),                   // 32: varve.v1.Growth
-	(*Home)(nil),                     // 33: varve.v1.Home
-	(*Problem)(nil),                  // 34: varve.v1.Problem
-	(*Node)(nil),                     // 35: varve.v1.Node
-	(*ListNodesRequest)(nil),         // 36: varve.v1.ListNodesRequest
-	(*ListNodesResponse)(nil),        // 37: varve.v1.ListNodesResponse
-	(*DrainNodeRequest)(nil),         // 38: varve.v1.DrainNodeRequest
-	(*GetDrainRequest)(nil),          // 39: varve.v1.GetDrainRequest
-	(*Drain)(nil),                    // 40: varve.v1.Drain
-	(*RemoveNodeRequest)(nil),        // 41: varve.v1.RemoveNodeRequest
-	(*NodeToRemove)(nil),             // 42: varve.v1.NodeToRemove
-	(*RemoveNodeResponse)(nil),       // 43: varve.v1.RemoveNodeResponse
-	(*Recovery)(nil),                 // 44: varve.v1.Recovery
-	(*RecoverNamespaceRequest)(nil),  // 45: varve.v1.RecoverNamespaceRequest
-	(*RecoverNamespaceResponse)(nil), // 46: varve.v1.RecoverNamespaceResponse
-	(*RecoverRootRequest)(nil),       // 47: varve.v1.RecoverRootRequest
-	(*RecoverRootResponse)(nil),      // 48: varve.v1.RecoverRootResponse
-	(*OkToStopRequest)(nil),          // 49: varve.v1.OkToStopRequest
-	(*OkToStopResponse)(nil),         // 50: varve.v1.OkToStopResponse
-	(*MaintainNodesRequest)(nil),     // 51: varve.v1.MaintainNodesRequest
-	(*MaintainNodesResponse)(nil),    // 52: varve.v1.MaintainNodesResponse
-	(*Scheme)(nil),                   // 53: varve.v1.Scheme
-	(*Settings)(nil),                 // 54: varve.v1.Settings
-	(*Namespace)(nil),                // 55: varve.v1.Namespace
-	(*CreateNamespaceRequest)(nil),   // 56: varve.v1.CreateNamespaceRequest
-	(*GetNamespaceRequest)(nil),      // 57: varve.v1.GetNamespaceRequest
-	(*ListNamespacesRequest)(nil),    // 58: varve.v1.ListNamespacesRequest
-	(*ListNamespacesResponse)(nil),   // 59: varve.v1.ListNamespacesResponse
-	(*UpdateNamespaceRequest)(nil),   // 60: varve.v1.UpdateNamespaceRequest
-	(*DeleteNamespaceRequest)(nil),   // 61: varve.v1.DeleteNamespaceRequest
-	(*DeleteNamespaceResponse)(nil),  // 62: varve.v1.DeleteNamespaceResponse
-	(*Change)(nil),                   // 63: varve.v1.Change
-	(*Seen)(nil),                     // 64: varve.v1.Seen
-	(*Put)(nil),                      // 65: varve.v1.Put
-	(*Delete)(nil),                   // 66: varve.v1.Delete
-	(*Copy)(nil),                     // 67: varve.v1.Copy
-	(*Restore)(nil),                  // 68: varve.v1.Restore
-	(*CommitOptions)(nil),            // 69: varve.v1.CommitOptions
-	(*CommitRequest)(nil),            // 70: varve.v1.CommitRequest
-	(*PublishPart)(nil),              // 71: varve.v1.PublishPart
-	(*SettleRequest)(nil),            // 72: varve.v1.SettleRequest
-	(*StatRequest)(nil),              // 73: varve.v1.StatRequest
-	(*StatResponse)(nil),             // 74: varve.v1.StatResponse
-	(*File)(nil),                     // 75: varve.v1.File
-	(*Block)(nil),                    // 76: varve.v1.Block
-	(*ListRequest)(nil),              // 77: varve.v1.ListRequest
-	(*ListResponse)(nil),             // 78: varve.v1.ListResponse
-	(*ReadFilesRequest)(nil),         // 79: varve.v1.ReadFilesRequest
-	(*ReadFilesResponse)(nil),        // 80: varve.v1.ReadFilesResponse
-	(*Content)(nil),                  // 81: varve.v1.Content
-	(*CreateSnapshotRequest)(nil),    // 82: varve.v1.CreateSnapshotRequest
-	(*DeleteSnapshotRequest)(nil),    // 83: varve.v1.DeleteSnapshotRequest
-	(*ListSnapshotsRequest)(nil),     // 84: varve.v1.ListSnapshotsRequest
-	(*ListSnapshotsResponse)(nil),    // 85: varve.v1.ListSnapshotsResponse
-	(*Snapshot)(nil),                 // 86: varve.v1.Snapshot
-	(*LogRequest)(nil),               // 87: varve.v1.LogRequest
-	(*LogResponse)(nil),              // 88: varve.v1.LogResponse
-	(*LogEntry)(nil),                 // 89: varve.v1.LogEntry
-	(*Kept)(nil),                     // 90: varve.v1.Kept
-	(*MeasureHistoryRequest)(nil),    // 91: varve.v1.MeasureHistoryRequest
-	(*MeasureHistoryResponse)(nil),   // 92: varve.v1.MeasureHistoryResponse
-	(*FolderHistory)(nil),            // 93: varve.v1.FolderHistory
-	(*SnapshotHistory)(nil),          // 94: varve.v1.SnapshotHistory
-	(*DiffRequest)(nil),              // 95: varve.v1.DiffRequest
-	(*DiffResponse)(nil),             // 96: varve.v1.DiffResponse
-	(*Contested)(nil),                // 97: varve.v1.Contested
-	(*Difference)(nil),               // 98: varve.v1.Difference
-	(*FindBlocksRequest)(nil),        // 99: varve.v1.FindBlocksRequest
-	(*FindBlocksResponse)(nil),       // 100: varve.v1.FindBlocksResponse
-	(*BeginTransactionRequest)(nil),  // 101: varve.v1.BeginTransactionRequest
-	(*CommitTransactionRequest)(nil), // 102: varve.v1.CommitTransactionRequest
-	(*TransactionRequest)(nil),       // 103: varve.v1.TransactionRequest
-	(*AbortTransactionResponse)(nil), // 104: varve.v1.AbortTransactionResponse
-	(*ListTransactionsRequest)(nil),  // 105: varve.v1.ListTransactionsRequest
-	(*ListTransactionsResponse)(nil), // 106: varve.v1.ListTransactionsResponse
-	(*Transaction)(nil),              // 107: varve.v1.Transaction
-	(*AuditRequest)(nil),             // 108: varve.v1.AuditRequest
-	(*AuditResponse)(nil),            // 109: varve.v1.AuditResponse
-	(*FeedRequest)(nil),              // 110: varve.v1.FeedRequest
-	(*FeedResponse)(nil),             // 111: varve.v1.FeedResponse
-	(*FeedKeysRequest)(nil),          // 112: varve.v1.FeedKeysRequest
-	(*UsedKeys)(nil),                 // 113: varve.v1.UsedKeys
-	(*UsedKey)(nil),                  // 114: varve.v1.UsedKey
-	(*KeysPlace)(nil),                // 115: varve.v1.KeysPlace
-	(*EndedBranches)(nil),            // 116: varve.v1.EndedBranches
-	(*EndedBranch)(nil),              // 117: varve.v1.EndedBranch
-	(*Deletions)(nil),                // 118: varve.v1.Deletions
-	(*Deletion)(nil),                 // 119: varve.v1.Deletion
-	(*FeedVersion)(nil),              // 120: varve.v1.FeedVersion
-	(*FeedChange)(nil),               // 121: varve.v1.FeedChange
-	(*MergeRules)(nil),               // 122: varve.v1.MergeRules
-	(*Mirror)(nil),                   // 123: varve.v1.Mirror
-	(*StagedVersion)(nil),            // 124: varve.v1.StagedVersion
-	(*ImportRequest)(nil),            // 125: varve.v1.ImportRequest
-	(*ImportVersions)(nil),           // 126: varve.v1.ImportVersions
-	(*ImportBegin)(nil),              // 127: varve.v1.ImportBegin
-	(*ImportPart)(nil),               // 128: varve.v1.ImportPart
-	(*ImportLost)(nil),               // 129: varve.v1.ImportLost
-	(*ImportSnapshots)(nil),          // 130: varve.v1.ImportSnapshots
-	(*ImportKept)(nil),               // 131: varve.v1.ImportKept
-	(*ImportFinish)(nil),             // 132: varve.v1.ImportFinish
-	(*GetUpgradeRequest)(nil),        // 133: varve.v1.GetUpgradeRequest
-	(*FinishUpgradeRequest)(nil),     // 134: varve.v1.FinishUpgradeRequest
-	(*Upgrade)(nil),                  // 135: varve.v1.Upgrade
-	(*LeftBehind)(nil),               // 136: varve.v1.LeftBehind
-	(*NodeBuild)(nil),                // 137: varve.v1.NodeBuild
-	nil,                              // 138: varve.v1.StatusResponse.BuildsEntry
-	nil,                              // 139: varve.v1.StatusResponse.RefusalsPerSecondEntry
-	nil,                              // 140: varve.v1.Put.MetadataEntry
-	nil,                              // 141: varve.v1.Put.S3HeadersEntry
-	nil,                              // 142: varve.v1.File.MetadataEntry
-	nil,                              // 143: varve.v1.File.S3HeadersEntry
+	(Right)(0),                        // 0: varve.v1.Right
+	(EndedBranch_Role)(0),             // 1: varve.v1.EndedBranch.Role
+	(Deletion_Scope)(0),               // 2: varve.v1.Deletion.Scope
+	(*Failure)(nil),                   // 3: varve.v1.Failure
+	(*Error)(nil),                     // 4: varve.v1.Error
+	(*PathVersion)(nil),               // 5: varve.v1.PathVersion
+	(*RequestId)(nil),                 // 6: varve.v1.RequestId
+	(*Outcome)(nil),                   // 7: varve.v1.Outcome
+	(*InitRequest)(nil),               // 8: varve.v1.InitRequest
+	(*InitResponse)(nil),              // 9: varve.v1.InitResponse
+	(*ListLostRequest)(nil),           // 10: varve.v1.ListLostRequest
+	(*ListLostResponse)(nil),          // 11: varve.v1.ListLostResponse
+	(*LostFile)(nil),                  // 12: varve.v1.LostFile
+	(*Grant)(nil),                     // 13: varve.v1.Grant
+	(*Key)(nil),                       // 14: varve.v1.Key
+	(*CreateKeyRequest)(nil),          // 15: varve.v1.CreateKeyRequest
+	(*UpdateKeyRequest)(nil),          // 16: varve.v1.UpdateKeyRequest
+	(*RevokeKeyRequest)(nil),          // 17: varve.v1.RevokeKeyRequest
+	(*ListKeysRequest)(nil),           // 18: varve.v1.ListKeysRequest
+	(*ListKeysResponse)(nil),          // 19: varve.v1.ListKeysResponse
+	(*SetPublicRequest)(nil),          // 20: varve.v1.SetPublicRequest
+	(*SetPublicResponse)(nil),         // 21: varve.v1.SetPublicResponse
+	(*RotateKeyRequest)(nil),          // 22: varve.v1.RotateKeyRequest
+	(*RotateTokenRequest)(nil),        // 23: varve.v1.RotateTokenRequest
+	(*TokenRotation)(nil),             // 24: varve.v1.TokenRotation
+	(*CreateShareRequest)(nil),        // 25: varve.v1.CreateShareRequest
+	(*ListSharesRequest)(nil),         // 26: varve.v1.ListSharesRequest
+	(*RevokeShareRequest)(nil),        // 27: varve.v1.RevokeShareRequest
+	(*Credits)(nil),                   // 28: varve.v1.Credits
+	(*Publication)(nil),               // 29: varve.v1.Publication
+	(*PublishSnapshotRequest)(nil),    // 30: varve.v1.PublishSnapshotRequest
+	(*UnpublishSnapshotRequest)(nil),  // 31: varve.v1.UnpublishSnapshotRequest
+	(*UnpublishSnapshotResponse)(nil), // 32: varve.v1.UnpublishSnapshotResponse
+	(*ListPublicationsRequest)(nil),   // 33: varve.v1.ListPublicationsRequest
+	(*ListPublicationsResponse)(nil),  // 34: varve.v1.ListPublicationsResponse
+	(*StatusRequest)(nil),             // 35: varve.v1.StatusRequest
+	(*StatusResponse)(nil),            // 36: varve.v1.StatusResponse
+	(*Balance)(nil),                   // 37: varve.v1.Balance
+	(*Zone)(nil),                      // 38: varve.v1.Zone
+	(*Margin)(nil),                    // 39: varve.v1.Margin
+	(*RepairProgress)(nil),            // 40: varve.v1.RepairProgress
+	(*Backlog)(nil),                   // 41: varve.v1.Backlog
+	(*HotNamespace)(nil),              // 42: varve.v1.HotNamespace
+	(*OpenTransactions)(nil),          // 43: varve.v1.OpenTransactions
+	(*Forecast)(nil),                  // 44: varve.v1.Forecast
+	(*Growth)(nil),                    // 45: varve.v1.Growth
+	(*Home)(nil),                      // 46: varve.v1.Home
+	(*Problem)(nil),                   // 47: varve.v1.Problem
+	(*Node)(nil),                      // 48: varve.v1.Node
+	(*ListNodesRequest)(nil),          // 49: varve.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),         // 50: varve.v1.ListNodesResponse
+	(*DrainNodeRequest)(nil),          // 51: varve.v1.DrainNodeRequest
+	(*GetDrainRequest)(nil),           // 52: varve.v1.GetDrainRequest
+	(*Drain)(nil),                     // 53: varve.v1.Drain
+	(*RemoveNodeRequest)(nil),         // 54: varve.v1.RemoveNodeRequest
+	(*NodeToRemove)(nil),              // 55: varve.v1.NodeToRemove
+	(*RemoveNodeResponse)(nil),        // 56: varve.v1.RemoveNodeResponse
+	(*Recovery)(nil),                  // 57: varve.v1.Recovery
+	(*RecoverNamespaceRequest)(nil),   // 58: varve.v1.RecoverNamespaceRequest
+	(*RecoverNamespaceResponse)(nil),  // 59: varve.v1.RecoverNamespaceResponse
+	(*RecoverRootRequest)(nil),        // 60: varve.v1.RecoverRootRequest
+	(*RecoverRootResponse)(nil),       // 61: varve.v1.RecoverRootResponse
+	(*OkToStopRequest)(nil),           // 62: varve.v1.OkToStopRequest
+	(*OkToStopResponse)(nil),          // 63: varve.v1.OkToStopResponse
+	(*MaintainNodesRequest)(nil),      // 64: varve.v1.MaintainNodesRequest
+	(*MaintainNodesResponse)(nil),     // 65: varve.v1.MaintainNodesResponse
+	(*Scheme)(nil),                    // 66: varve.v1.Scheme
+	(*Settings)(nil),                  // 67: varve.v1.Settings
+	(*Namespace)(nil),                 // 68: varve.v1.Namespace
+	(*CreateNamespaceRequest)(nil),    // 69: varve.v1.CreateNamespaceRequest
+	(*GetNamespaceRequest)(nil),       // 70: varve.v1.GetNamespaceRequest
+	(*ListNamespacesRequest)(nil),     // 71: varve.v1.ListNamespacesRequest
+	(*ListNamespacesResponse)(nil),    // 72: varve.v1.ListNamespacesResponse
+	(*UpdateNamespaceRequest)(nil),    // 73: varve.v1.UpdateNamespaceRequest
+	(*DeleteNamespaceRequest)(nil),    // 74: varve.v1.DeleteNamespaceRequest
+	(*DeleteNamespaceResponse)(nil),   // 75: varve.v1.DeleteNamespaceResponse
+	(*Change)(nil),                    // 76: varve.v1.Change
+	(*Seen)(nil),                      // 77: varve.v1.Seen
+	(*Put)(nil),                       // 78: varve.v1.Put
+	(*Delete)(nil),                    // 79: varve.v1.Delete
+	(*Copy)(nil),                      // 80: varve.v1.Copy
+	(*Restore)(nil),                   // 81: varve.v1.Restore
+	(*CommitOptions)(nil),             // 82: varve.v1.CommitOptions
+	(*CommitRequest)(nil),             // 83: varve.v1.CommitRequest
+	(*PublishPart)(nil),               // 84: varve.v1.PublishPart
+	(*SettleRequest)(nil),             // 85: varve.v1.SettleRequest
+	(*StatRequest)(nil),               // 86: varve.v1.StatRequest
+	(*StatResponse)(nil),              // 87: varve.v1.StatResponse
+	(*File)(nil),                      // 88: varve.v1.File
+	(*Block)(nil),                     // 89: varve.v1.Block
+	(*ListRequest)(nil),               // 90: varve.v1.ListRequest
+	(*ListResponse)(nil),              // 91: varve.v1.ListResponse
+	(*ReadFilesRequest)(nil),          // 92: varve.v1.ReadFilesRequest
+	(*ReadFilesResponse)(nil),         // 93: varve.v1.ReadFilesResponse
+	(*Content)(nil),                   // 94: varve.v1.Content
+	(*CreateSnapshotRequest)(nil),     // 95: varve.v1.CreateSnapshotRequest
+	(*DeleteSnapshotRequest)(nil),     // 96: varve.v1.DeleteSnapshotRequest
+	(*ListSnapshotsRequest)(nil),      // 97: varve.v1.ListSnapshotsRequest
+	(*ListSnapshotsResponse)(nil),     // 98: varve.v1.ListSnapshotsResponse
+	(*Snapshot)(nil),                  // 99: varve.v1.Snapshot
+	(*LogRequest)(nil),                // 100: varve.v1.LogRequest
+	(*LogResponse)(nil),               // 101: varve.v1.LogResponse
+	(*LogEntry)(nil),                  // 102: varve.v1.LogEntry
+	(*Kept)(nil),                      // 103: varve.v1.Kept
+	(*MeasureHistoryRequest)(nil),     // 104: varve.v1.MeasureHistoryRequest
+	(*MeasureHistoryResponse)(nil),    // 105: varve.v1.MeasureHistoryResponse
+	(*FolderHistory)(nil),             // 106: varve.v1.FolderHistory
+	(*SnapshotHistory)(nil),           // 107: varve.v1.SnapshotHistory
+	(*DiffRequest)(nil),               // 108: varve.v1.DiffRequest
+	(*DiffResponse)(nil),              // 109: varve.v1.DiffResponse
+	(*Contested)(nil),                 // 110: varve.v1.Contested
+	(*Difference)(nil),                // 111: varve.v1.Difference
+	(*FindBlocksRequest)(nil),         // 112: varve.v1.FindBlocksRequest
+	(*FindBlocksResponse)(nil),        // 113: varve.v1.FindBlocksResponse
+	(*BeginTransactionRequest)(nil),   // 114: varve.v1.BeginTransactionRequest
+	(*CommitTransactionRequest)(nil),  // 115: varve.v1.CommitTransactionRequest
+	(*TransactionRequest)(nil),        // 116: varve.v1.TransactionRequest
+	(*AbortTransactionResponse)(nil),  // 117: varve.v1.AbortTransactionResponse
+	(*ListTransactionsRequest)(nil),   // 118: varve.v1.ListTransactionsRequest
+	(*ListTransactionsResponse)(nil),  // 119: varve.v1.ListTransactionsResponse
+	(*Transaction)(nil),               // 120: varve.v1.Transaction
+	(*AuditRequest)(nil),              // 121: varve.v1.AuditRequest
+	(*AuditResponse)(nil),             // 122: varve.v1.AuditResponse
+	(*FeedRequest)(nil),               // 123: varve.v1.FeedRequest
+	(*FeedResponse)(nil),              // 124: varve.v1.FeedResponse
+	(*FeedKeysRequest)(nil),           // 125: varve.v1.FeedKeysRequest
+	(*UsedKeys)(nil),                  // 126: varve.v1.UsedKeys
+	(*UsedKey)(nil),                   // 127: varve.v1.UsedKey
+	(*KeysPlace)(nil),                 // 128: varve.v1.KeysPlace
+	(*EndedBranches)(nil),             // 129: varve.v1.EndedBranches
+	(*EndedBranch)(nil),               // 130: varve.v1.EndedBranch
+	(*Deletions)(nil),                 // 131: varve.v1.Deletions
+	(*Deletion)(nil),                  // 132: varve.v1.Deletion
+	(*FeedVersion)(nil),               // 133: varve.v1.FeedVersion
+	(*FeedChange)(nil),                // 134: varve.v1.FeedChange
+	(*MergeRules)(nil),                // 135: varve.v1.MergeRules
+	(*Mirror)(nil),                    // 136: varve.v1.Mirror
+	(*StagedVersion)(nil),             // 137: varve.v1.StagedVersion
+	(*ImportRequest)(nil),             // 138: varve.v1.ImportRequest
+	(*ImportVersions)(nil),            // 139: varve.v1.ImportVersions
+	(*ImportBegin)(nil),               // 140: varve.v1.ImportBegin
+	(*ImportPart)(nil),                // 141: varve.v1.ImportPart
+	(*ImportLost)(nil),                // 142: varve.v1.ImportLost
+	(*ImportSnapshots)(nil),           // 143: varve.v1.ImportSnapshots
+	(*ImportKept)(nil),                // 144: varve.v1.ImportKept
+	(*ImportFinish)(nil),              // 145: varve.v1.ImportFinish
+	(*GetUpgradeRequest)(nil),         // 146: varve.v1.GetUpgradeRequest
+	(*FinishUpgradeRequest)(nil),      // 147: varve.v1.FinishUpgradeRequest
+	(*Upgrade)(nil),                   // 148: varve.v1.Upgrade
+	(*LeftBehind)(nil),                // 149: varve.v1.LeftBehind
+	(*NodeBuild)(nil),                 // 150: varve.v1.NodeBuild
+	nil,                               // 151: varve.v1.StatusResponse.BuildsEntry
+	nil,                               // 152: varve.v1.StatusResponse.RefusalsPerSecondEntry
+	nil,                               // 153: varve.v1.Put.MetadataEntry
+	nil,                               // 154: varve.v1.Put.S3HeadersEntry
+	nil,                               // 155: varve.v1.File.MetadataEntry
+	nil,                               // 156: varve.v1.File.S3HeadersEntry
 }
 var file_varvepb_varve_proto_depIdxs = []int32{
 	4,   // 0: varve.v1.Failure.error:type_name -> varve.v1.Error
 	5,   // 1: varve.v1.Error.paths:type_name -> varve.v1.PathVersion
 	12,  // 2: varve.v1.ListLostResponse.files:type_name -> varve.v1.LostFile
-	76,  // 3: varve.v1.LostFile.blocks:type_name -> varve.v1.Block
+	89,  // 3: varve.v1.LostFile.blocks:type_name -> varve.v1.Block
 	0,   // 4: varve.v1.Grant.right:type_name -> varve.v1.Right
 	13,  // 5: varve.v1.Key.grants:type_name -> varve.v1.Grant
 	13,  // 6: varve.v1.CreateKeyRequest.grants:type_name -> varve.v1.Grant
 	13,  // 7: varve.v1.UpdateKeyRequest.grants:type_name -> varve.v1.Grant
 	14,  // 8: varve.v1.ListKeysResponse.keys:type_name -> varve.v1.Key
-	34,  // 9: varve.v1.StatusResponse.problems:type_name -> varve.v1.Problem
-	35,  // 10: varve.v1.StatusResponse.nodes:type_name -> varve.v1.Node
-	33,  // 11: varve.v1.StatusResponse.homes:type_name -> varve.v1.Home
-	25,  // 12: varve.v1.StatusResponse.zones:type_name -> varve.v1.Zone
-	138, // 13: varve.v1.StatusResponse.builds:type_name -> varve.v1.StatusResponse.BuildsEntry
-	26,  // 14: varve.v1.StatusResponse.weakest_pack:type_name -> varve.v1.Margin
-	26,  // 15: varve.v1.StatusResponse.weakest_group:type_name -> varve.v1.Margin
-	27,  // 16: varve.v1.StatusResponse.repair:type_name -> varve.v1.RepairProgress
-	28,  // 17: varve.v1.StatusResponse.backlog:type_name -> varve.v1.Backlog
-	29,  // 18: varve.v1.StatusResponse.hot:type_name -> varve.v1.HotNamespace
-	139, // 19: varve.v1.StatusResponse.refusals_per_second:type_name -> varve.v1.StatusResponse.RefusalsPerSecondEntry
-	30,  // 20: varve.v1.StatusResponse.open_transactions:type_name -> varve.v1.OpenTransactions
-	24,  // 21: varve.v1.StatusResponse.balance:type_name -> varve.v1.Balance
-	31,  // 22: varve.v1.StatusResponse.meta_forecast:type_name -> varve.v1.Forecast
-	31,  // 23: varve.v1.StatusResponse.store_forecast:type_name -> varve.v1.Forecast
-	32,  // 24: varve.v1.StatusResponse.growing:type_name -> varve.v1.Growth
-	35,  // 25: varve.v1.ListNodesResponse.nodes:type_name -> varve.v1.Node
-	42,  // 26: varve.v1.RemoveNodeRequest.nodes:type_name -> varve.v1.NodeToRemove
-	44,  // 27: varve.v1.RecoverNamespaceResponse.recovery:type_name -> varve.v1.Recovery
-	53,  // 28: varve.v1.Settings.copies:type_name -> varve.v1.Scheme
-	53,  // 29: varve.v1.Settings.stripe:type_name -> varve.v1.Scheme
-	54,  // 30: varve.v1.Namespace.settings:type_name -> varve.v1.Settings
-	44,  // 31: varve.v1.Namespace.recoveries:type_name -> varve.v1.Recovery
-	123, // 32: varve.v1.Namespace.mirror:type_name -> varve.v1.Mirror
-	54,  // 33: varve.v1.CreateNamespaceRequest.settings:type_name -> varve.v1.Settings
-	55,  // 34: varve.v1.ListNamespacesResponse.namespaces:type_name -> varve.v1.Namespace
-	54,  // 35: varve.v1.UpdateNamespaceRequest.settings:type_name -> varve.v1.Settings
-	6,   // 36: varve.v1.UpdateNamespaceRequest.request_id:type_name -> varve.v1.RequestId
-	54,  // 37: varve.v1.UpdateNamespaceRequest.if_retention:type_name -> varve.v1.Settings
-	65,  // 38: varve.v1.Change.put:type_name -> varve.v1.Put
-	66,  // 39: varve.v1.Change.delete:type_name -> varve.v1.Delete
-	67,  // 40: varve.v1.Change.copy:type_name -> varve.v1.Copy
-	68,  // 41: varve.v1.Change.restore:type_name -> varve.v1.Restore
-	64,  // 42: varve.v1.Change.if_seen:type_name -> varve.v1.Seen
-	140, // 43: varve.v1.Put.metadata:type_name -> varve.v1.Put.MetadataEntry
-	141, // 44: varve.v1.Put.s3_headers:type_name -> varve.v1.Put.S3HeadersEntry
-	6,   // 45: varve.v1.CommitOptions.request_id:type_name -> varve.v1.RequestId
-	63,  // 46: varve.v1.CommitRequest.changes:type_name -> varve.v1.Change
-	69,  // 47: varve.v1.CommitRequest.options:type_name -> varve.v1.CommitOptions
-	63,  // 48: varve.v1.PublishPart.change:type_name -> varve.v1.Change
-	69,  // 49: varve.v1.PublishPart.commit:type_name -> varve.v1.CommitOptions
-	76,  // 50: varve.v1.PublishPart.known:type_name -> varve.v1.Block
-	6,   // 51: varve.v1.SettleRequest.request_id:type_name -> varve.v1.RequestId
-	75,  // 52: varve.v1.StatResponse.file:type_name -> varve.v1.File
-	76,  // 53: varve.v1.StatResponse.blocks:type_name -> varve.v1.Block
-	142, // 54: varve.v1.File.metadata:type_name -> varve.v1.File.MetadataEntry
-	76,  // 55: varve.v1.File.blocks:type_name -> varve.v1.Block
-	143, // 56: varve.v1.File.s3_headers:type_name -> varve.v1.File.S3HeadersEntry
-	75,  // 57: varve.v1.ListResponse.files:type_name -> varve.v1.File
-	81,  // 58: varve.v1.ReadFilesResponse.contents:type_name -> varve.v1.Content
-	75,  // 59: varve.v1.Content.file:type_name -> varve.v1.File
-	4,   // 60: varve.v1.Content.error:type_name -> varve.v1.Error
-	6,   // 61: varve.v1.CreateSnapshotRequest.request_id:type_name -> varve.v1.RequestId
-	6,   // 62: varve.v1.DeleteSnapshotRequest.request_id:type_name -> varve.v1.RequestId
-	86,  // 63: varve.v1.ListSnapshotsResponse.snapshots:type_name -> varve.v1.Snapshot
-	89,  // 64: varve.v1.LogResponse.entries:type_name -> varve.v1.LogEntry
-	90,  // 65: varve.v1.LogEntry.kept:type_name -> varve.v1.Kept
-	93,  // 66: varve.v1.MeasureHistoryResponse.folders:type_name -> varve.v1.FolderHistory
-	94,  // 67: varve.v1.MeasureHistoryResponse.snapshots:type_name -> varve.v1.SnapshotHistory
-	98,  // 68: varve.v1.DiffResponse.differences:type_name -> varve.v1.Difference
-	97,  // 69: varve.v1.DiffResponse.contested:type_name -> varve.v1.Contested
-	76,  // 70: varve.v1.FindBlocksRequest.blocks:type_name -> varve.v1.Block
-	6,   // 71: varve.v1.BeginTransactionRequest.request_id:type_name -> varve.v1.RequestId
-	69,  // 72: varve.v1.CommitTransactionRequest.options:type_name -> varve.v1.CommitOptions
-	6,   // 73: varve.v1.TransactionRequest.request_id:type_name -> varve.v1.RequestId
-	107, // 74: varve.v1.ListTransactionsResponse.transactions:type_name -> varve.v1.Transaction
-	116, // 75: varve.v1.ListTransactionsResponse.ended:type_name -> varve.v1.EndedBranches
-	120, // 76: varve.v1.FeedResponse.versions:type_name -> varve.v1.FeedVersion
-	118, // 77: varve.v1.FeedResponse.deletions:type_name -> varve.v1.Deletions
-	115, // 78: varve.v1.FeedKeysRequest.from:type_name -> varve.v1.KeysPlace
-	114, // 79: varve.v1.UsedKeys.listed:type_name -> varve.v1.UsedKey
-	115, // 80: varve.v1.UsedKeys.next:type_name -> varve.v1.KeysPlace
-	117, // 81: varve.v1.EndedBranches.listed:type_name -> varve.v1.EndedBranch
-	1,   // 82: varve.v1.EndedBranch.role:type_name -> varve.v1.EndedBranch.Role
-	119, // 83: varve.v1.Deletions.listed:type_name -> varve.v1.Deletion
-	2,   // 84: varve.v1.Deletion.scope:type_name -> varve.v1.Deletion.Scope
-	89,  // 85: varve.v1.FeedVersion.entry:type_name -> varve.v1.LogEntry
-	121, // 86: varve.v1.FeedVersion.changes:type_name -> varve.v1.FeedChange
-	44,  // 87: varve.v1.FeedVersion.gaps:type_name -> varve.v1.Recovery
-	75,  // 88: varve.v1.FeedChange.file:type_name -> varve.v1.File
-	122, // 89: varve.v1.FeedChange.merge:type_name -> varve.v1.MergeRules
-	124, // 90: varve.v1.Mirror.staged:type_name -> varve.v1.StagedVersion
-	89,  // 91: varve.v1.StagedVersion.entry:type_name -> varve.v1.LogEntry
-	44,  // 92: varve.v1.StagedVersion.gaps:type_name -> varve.v1.Recovery
-	6,   // 93: varve.v1.ImportRequest.request_id:type_name -> varve.v1.RequestId
-	126, // 94: varve.v1.ImportRequest.versions:type_name -> varve.v1.ImportVersions
-	127, // 95: varve.v1.ImportRequest.begin:type_name -> varve.v1.ImportBegin
-	128, // 96: varve.v1.ImportRequest.part:type_name -> varve.v1.ImportPart
-	130, // 97: varve.v1.ImportRequest.snapshots:type_name -> varve.v1.ImportSnapshots
-	132, // 98: varve.v1.ImportRequest.finish:type_name -> varve.v1.ImportFinish
-	118, // 99: varve.v1.ImportRequest.deletions:type_name -> varve.v1.Deletions
-	129, // 100: varve.v1.ImportRequest.lost:type_name -> varve.v1.ImportLost
-	116, // 101: varve.v1.ImportRequest.ended_branches:type_name -> varve.v1.EndedBranches
-	113, // 102: varve.v1.ImportRequest.used_keys:type_name -> varve.v1.UsedKeys
-	131, // 103: varve.v1.ImportRequest.kept:type_name -> varve.v1.ImportKept
-	120, // 104: varve.v1.ImportVersions.versions:type_name -> varve.v1.FeedVersion
-	107, // 105: varve.v1.ImportBegin.branch:type_name -> varve.v1.Transaction
-	120, // 106: varve.v1.ImportPart.part:type_name -> varve.v1.FeedVersion
-	76,  // 107: varve.v1.ImportLost.blocks:type_name -> varve.v1.Block
-	86,  // 108: varve.v1.ImportSnapshots.snapshots:type_name -> varve.v1.Snapshot
-	90,  // 109: varve.v1.ImportKept.listed:type_name -> varve.v1.Kept
-	54,  // 110: varve.v1.ImportFinish.settings:type_name -> varve.v1.Settings
-	137, // 111: varve.v1.Upgrade.nodes:type_name -> varve.v1.NodeBuild
-	136, // 112: varve.v1.Upgrade.left:type_name -> varve.v1.LeftBehind
-	8,   // 113: varve.v1.Varve.Init:input_type -> varve.v1.InitRequest
-	22,  // 114: varve.v1.Varve.Status:input_type -> varve.v1.StatusRequest
-	36,  // 115: varve.v1.Varve.ListNodes:input_type -> varve.v1.ListNodesRequest
-	38,  // 116: varve.v1.Varve.DrainNode:input_type -> varve.v1.DrainNodeRequest
-	39,  // 117: varve.v1.Varve.GetDrain:input_type -> varve.v1.GetDrainRequest
-	41,  // 118: varve.v1.Varve.RemoveNode:input_type -> varve.v1.RemoveNodeRequest
-	49,  // 119: varve.v1.Varve.OkToStop:input_type -> varve.v1.OkToStopRequest
-	133, // 120: varve.v1.Varve.GetUpgrade:input_type -> varve.v1.GetUpgradeRequest
-	134, // 121: varve.v1.Varve.FinishUpgrade:input_type -> varve.v1.FinishUpgradeRequest
-	45,  // 122: varve.v1.Varve.RecoverNamespace:input_type -> varve.v1.RecoverNamespaceRequest
-	47,  // 123: varve.v1.Varve.RecoverRoot:input_type -> varve.v1.RecoverRootRequest
-	15,  // 124: varve.v1.Varve.CreateKey:input_type -> varve.v1.CreateKeyRequest
-	16,  // 125: varve.v1.Varve.UpdateKey:input_type -> varve.v1.UpdateKeyRequest
-	17,  // 126: varve.v1.Varve.RevokeKey:input_type -> varve.v1.RevokeKeyRequest
-	18,  // 127: varve.v1.Varve.ListKeys:input_type -> varve.v1.ListKeysRequest
-	20,  // 128: varve.v1.Varve.SetPublic:input_type -> varve.v1.SetPublicRequest
-	56,  // 129: varve.v1.Varve.CreateNamespace:input_type -> varve.v1.CreateNamespaceRequest
-	57,  // 130: varve.v1.Varve.GetNamespace:input_type -> varve.v1.GetNamespaceRequest
-	58,  // 131: varve.v1.Varve.ListNamespaces:input_type -> varve.v1.ListNamespacesRequest
-	60,  // 132: varve.v1.Varve.UpdateNamespace:input_type -> varve.v1.UpdateNamespaceRequest
-	61,  // 133: varve.v1.Varve.DeleteNamespace:input_type -> varve.v1.DeleteNamespaceRequest
-	70,  // 134: varve.v1.Varve.Commit:input_type -> varve.v1.CommitRequest
-	72,  // 135: varve.v1.Varve.Settle:input_type -> varve.v1.SettleRequest
-	73,  // 136: varve.v1.Varve.Stat:input_type -> varve.v1.StatRequest
-	77,  // 137: varve.v1.Varve.List:input_type -> varve.v1.ListRequest
-	79,  // 138: varve.v1.Varve.ReadFiles:input_type -> varve.v1.ReadFilesRequest
-	87,  // 139: varve.v1.Varve.Log:input_type -> varve.v1.LogRequest
-	95,  // 140: varve.v1.Varve.Diff:input_type -> varve.v1.DiffRequest
-	91,  // 141: varve.v1.Varve.MeasureHistory:input_type -> varve.v1.MeasureHistoryRequest
-	99,  // 142: varve.v1.Varve.FindBlocks:input_type -> varve.v1.FindBlocksRequest
-	108, // 143: varve.v1.Varve.Audit:input_type -> varve.v1.AuditRequest
-	10,  // 144: varve.v1.Varve.ListLost:input_type -> varve.v1.ListLostRequest
-	101, // 145: varve.v1.Varve.BeginTransaction:input_type -> varve.v1.BeginTransactionRequest
-	102, // 146: varve.v1.Varve.CommitTransaction:input_type -> varve.v1.CommitTransactionRequest
-	103, // 147: varve.v1.Varve.AbortTransaction:input_type -> varve.v1.TransactionRequest
-	103, // 148: varve.v1.Varve.RenewTransaction:input_type -> varve.v1.TransactionRequest
-	105, // 149: varve.v1.Varve.ListTransactions:input_type -> varve.v1.ListTransactionsRequest
-	82,  // 150: varve.v1.Varve.CreateSnapshot:input_type -> varve.v1.CreateSnapshotRequest
-	83,  // 151: varve.v1.Varve.DeleteSnapshot:input_type -> varve.v1.DeleteSnapshotRequest
-	84,  // 152: varve.v1.Varve.ListSnapshots:input_type -> varve.v1.ListSnapshotsRequest
-	110, // 153: varve.v1.Varve.Feed:input_type -> varve.v1.FeedRequest
-	112, // 154: varve.v1.Varve.FeedKeys:input_type -> varve.v1.FeedKeysRequest
-	125, // 155: varve.v1.Varve.Import:input_type -> varve.v1.ImportRequest
-	9,   // 156: varve.v1.Varve.Init:output_type -> varve.v1.InitResponse
-	23,  // 157: varve.v1.Varve.Status:output_type -> varve.v1.StatusResponse
-	37,  // 158: varve.v1.Varve.ListNodes:output_type -> varve.v1.ListNodesResponse
-	35,  // 159: varve.v1.Varve.DrainNode:output_type -> varve.v1.Node
-	40,  // 160: varve.v1.Varve.GetDrain:output_type -> varve.v1.Drain
-	43,  // 161: varve.v1.Varve.RemoveNode:output_type -> varve.v1.RemoveNodeResponse
-	50,  // 162: varve.v1.Varve.OkToStop:output_type -> varve.v1.OkToStopResponse
-	135, // 163: varve.v1.Varve.GetUpgrade:output_type -> varve.v1.Upgrade
-	135, // 164: varve.v1.Varve.FinishUpgrade:output_type -> varve.v1.Upgrade
-	46,  // 165: varve.v1.Varve.RecoverNamespace:output_type -> varve.v1.RecoverNamespaceResponse
-	48,  // 166: varve.v1.Varve.RecoverRoot:output_type -> varve.v1.RecoverRootResponse
-	14,  // 167: varve.v1.Varve.CreateKey:output_type -> varve.v1.Key
-	14,  // 168: varve.v1.Varve.UpdateKey:output_type -> varve.v1.Key
-	14,  // 169: varve.v1.Varve.RevokeKey:output_type -> varve.v1.Key
-	19,  // 170: varve.v1.Varve.ListKeys:output_type -> varve.v1.ListKeysResponse
-	21,  // 171: varve.v1.Varve.SetPublic:output_type -> varve.v1.SetPublicResponse
-	55,  // 172: varve.v1.Varve.CreateNamespace:output_type -> varve.v1.Namespace
-	55,  // 173: varve.v1.Varve.GetNamespace:output_type -> varve.v1.Namespace
-	59,  // 174: varve.v1.Varve.ListNamespaces:output_type -> varve.v1.ListNamespacesResponse
-	55,  // 175: varve.v1.Varve.UpdateNamespace:output_type -> varve.v1.Namespace
-	62,  // 176: varve.v1.Varve.DeleteNamespace:output_type -> varve.v1.DeleteNamespaceResponse
-	7,   // 177: varve.v1.Varve.Commit:output_type -> varve.v1.Outcome
-	7,   // 178: varve.v1.Varve.Settle:output_type -> varve.v1.Outcome
-	74,  // 179: varve.v1.Varve.Stat:output_type -> varve.v1.StatResponse
-	78,  // 180: varve.v1.Varve.List:output_type -> varve.v1.ListResponse
-	80,  // 181: varve.v1.Varve.ReadFiles:output_type -> varve.v1.ReadFilesResponse
-	88,  // 182: varve.v1.Varve.Log:output_type -> varve.v1.LogResponse
-	96,  // 183: varve.v1.Varve.Diff:output_type -> varve.v1.DiffResponse
-	92,  // 184: varve.v1.Varve.MeasureHistory:output_type -> varve.v1.MeasureHistoryResponse
-	100, // 185: varve.v1.Varve.FindBlocks:output_type -> varve.v1.FindBlocksResponse
-	109, // 186: varve.v1.Varve.Audit:output_type -> varve.v1.AuditResponse
-	11,  // 187: varve.v1.Varve.ListLost:output_type -> varve.v1.ListLostResponse
-	7,   // 188: varve.v1.Varve.BeginTransaction:output_type -> varve.v1.Outcome
-	7,   // 189: varve.v1.Varve.CommitTransaction:output_type -> varve.v1.Outcome
-	104, // 190: varve.v1.Varve.AbortTransaction:output_type -> varve.v1.AbortTransactionResponse
-	107, // 191: varve.v1.Varve.RenewTransaction:output_type -> varve.v1.Transaction
-	106, // 192: varve.v1.Varve.ListTransactions:output_type -> varve.v1.ListTransactionsResponse
-	7,   // 193: varve.v1.Varve.CreateSnapshot:output_type -> varve.v1.Outcome
-	7,   // 194: varve.v1.Varve.DeleteSnapshot:output_type -> varve.v1.Outcome
-	85,  // 195: varve.v1.Varve.ListSnapshots:output_type -> varve.v1.ListSnapshotsResponse
-	111, // 196: varve.v1.Varve.Feed:output_type -> varve.v1.FeedResponse
-	113, // 197: varve.v1.Varve.FeedKeys:output_type -> varve.v1.UsedKeys
-	7,   // 198: varve.v1.Varve.Import:output_type -> varve.v1.Outcome
-	156, // [156:199] is the sub-list for method output_type
-	113, // [113:156] is the sub-list for method input_type
-	113, // [113:113] is the sub-list for extension type_name
-	113, // [113:113] is the sub-list for extension extendee
-	0,   // [0:113] is the sub-list for field type_name
+	28,  // 9: varve.v1.Publication.credits:type_name -> varve.v1.Credits
+	28,  // 10: varve.v1.PublishSnapshotRequest.credits:type_name -> varve.v1.Credits
+	29,  // 11: varve.v1.ListPublicationsResponse.publications:type_name -> varve.v1.Publication
+	47,  // 12: varve.v1.StatusResponse.problems:type_name -> varve.v1.Problem
+	48,  // 13: varve.v1.StatusResponse.nodes:type_name -> varve.v1.Node
+	46,  // 14: varve.v1.StatusResponse.homes:type_name -> varve.v1.Home
+	38,  // 15: varve.v1.StatusResponse.zones:type_name -> varve.v1.Zone
+	151, // 16: varve.v1.StatusResponse.builds:type_name -> varve.v1.StatusResponse.BuildsEntry
+	39,  // 17: varve.v1.StatusResponse.weakest_pack:type_name -> varve.v1.Margin
+	39,  // 18: varve.v1.StatusResponse.weakest_group:type_name -> varve.v1.Margin
+	40,  // 19: varve.v1.StatusResponse.repair:type_name -> varve.v1.RepairProgress
+	41,  // 20: varve.v1.StatusResponse.backlog:type_name -> varve.v1.Backlog
+	42,  // 21: varve.v1.StatusResponse.hot:type_name -> varve.v1.HotNamespace
+	152, // 22: varve.v1.StatusResponse.refusals_per_second:type_name -> varve.v1.StatusResponse.RefusalsPerSecondEntry
+	43,  // 23: varve.v1.StatusResponse.open_transactions:type_name -> varve.v1.OpenTransactions
+	37,  // 24: varve.v1.StatusResponse.balance:type_name -> varve.v1.Balance
+	44,  // 25: varve.v1.StatusResponse.meta_forecast:type_name -> varve.v1.Forecast
+	44,  // 26: varve.v1.StatusResponse.store_forecast:type_name -> varve.v1.Forecast
+	45,  // 27: varve.v1.StatusResponse.growing:type_name -> varve.v1.Growth
+	48,  // 28: varve.v1.ListNodesResponse.nodes:type_name -> varve.v1.Node
+	55,  // 29: varve.v1.RemoveNodeRequest.nodes:type_name -> varve.v1.NodeToRemove
+	57,  // 30: varve.v1.RecoverNamespaceResponse.recovery:type_name -> varve.v1.Recovery
+	66,  // 31: varve.v1.Settings.copies:type_name -> varve.v1.Scheme
+	66,  // 32: varve.v1.Settings.stripe:type_name -> varve.v1.Scheme
+	67,  // 33: varve.v1.Namespace.settings:type_name -> varve.v1.Settings
+	57,  // 34: varve.v1.Namespace.recoveries:type_name -> varve.v1.Recovery
+	136, // 35: varve.v1.Namespace.mirror:type_name -> varve.v1.Mirror
+	67,  // 36: varve.v1.CreateNamespaceRequest.settings:type_name -> varve.v1.Settings
+	68,  // 37: varve.v1.ListNamespacesResponse.namespaces:type_name -> varve.v1.Namespace
+	67,  // 38: varve.v1.UpdateNamespaceRequest.settings:type_name -> varve.v1.Settings
+	6,   // 39: varve.v1.UpdateNamespaceRequest.request_id:type_name -> varve.v1.RequestId
+	67,  // 40: varve.v1.UpdateNamespaceRequest.if_retention:type_name -> varve.v1.Settings
+	78,  // 41: varve.v1.Change.put:type_name -> varve.v1.Put
+	79,  // 42: varve.v1.Change.delete:type_name -> varve.v1.Delete
+	80,  // 43: varve.v1.Change.copy:type_name -> varve.v1.Copy
+	81,  // 44: varve.v1.Change.restore:type_name -> varve.v1.Restore
+	77,  // 45: varve.v1.Change.if_seen:type_name -> varve.v1.Seen
+	153, // 46: varve.v1.Put.metadata:type_name -> varve.v1.Put.MetadataEntry
+	154, // 47: varve.v1.Put.s3_headers:type_name -> varve.v1.Put.S3HeadersEntry
+	6,   // 48: varve.v1.CommitOptions.request_id:type_name -> varve.v1.RequestId
+	76,  // 49: varve.v1.CommitRequest.changes:type_name -> varve.v1.Change
+	82,  // 50: varve.v1.CommitRequest.options:type_name -> varve.v1.CommitOptions
+	76,  // 51: varve.v1.PublishPart.change:type_name -> varve.v1.Change
+	82,  // 52: varve.v1.PublishPart.commit:type_name -> varve.v1.CommitOptions
+	89,  // 53: varve.v1.PublishPart.known:type_name -> varve.v1.Block
+	6,   // 54: varve.v1.SettleRequest.request_id:type_name -> varve.v1.RequestId
+	88,  // 55: varve.v1.StatResponse.file:type_name -> varve.v1.File
+	89,  // 56: varve.v1.StatResponse.blocks:type_name -> varve.v1.Block
+	155, // 57: varve.v1.File.metadata:type_name -> varve.v1.File.MetadataEntry
+	89,  // 58: varve.v1.File.blocks:type_name -> varve.v1.Block
+	156, // 59: varve.v1.File.s3_headers:type_name -> varve.v1.File.S3HeadersEntry
+	88,  // 60: varve.v1.ListResponse.files:type_name -> varve.v1.File
+	94,  // 61: varve.v1.ReadFilesResponse.contents:type_name -> varve.v1.Content
+	88,  // 62: varve.v1.Content.file:type_name -> varve.v1.File
+	4,   // 63: varve.v1.Content.error:type_name -> varve.v1.Error
+	6,   // 64: varve.v1.CreateSnapshotRequest.request_id:type_name -> varve.v1.RequestId
+	6,   // 65: varve.v1.DeleteSnapshotRequest.request_id:type_name -> varve.v1.RequestId
+	99,  // 66: varve.v1.ListSnapshotsResponse.snapshots:type_name -> varve.v1.Snapshot
+	102, // 67: varve.v1.LogResponse.entries:type_name -> varve.v1.LogEntry
+	103, // 68: varve.v1.LogEntry.kept:type_name -> varve.v1.Kept
+	106, // 69: varve.v1.MeasureHistoryResponse.folders:type_name -> varve.v1.FolderHistory
+	107, // 70: varve.v1.MeasureHistoryResponse.snapshots:type_name -> varve.v1.SnapshotHistory
+	111, // 71: varve.v1.DiffResponse.differences:type_name -> varve.v1.Difference
+	110, // 72: varve.v1.DiffResponse.contested:type_name -> varve.v1.Contested
+	89,  // 73: varve.v1.FindBlocksRequest.blocks:type_name -> varve.v1.Block
+	6,   // 74: varve.v1.BeginTransactionRequest.request_id:type_name -> varve.v1.RequestId
+	82,  // 75: varve.v1.CommitTransactionRequest.options:type_name -> varve.v1.CommitOptions
+	6,   // 76: varve.v1.TransactionRequest.request_id:type_name -> varve.v1.RequestId
+	120, // 77: varve.v1.ListTransactionsResponse.transactions:type_name -> varve.v1.Transaction
+	129, // 78: varve.v1.ListTransactionsResponse.ended:type_name -> varve.v1.EndedBranches
+	133, // 79: varve.v1.FeedResponse.versions:type_name -> varve.v1.FeedVersion
+	131, // 80: varve.v1.FeedResponse.deletions:type_name -> varve.v1.Deletions
+	128, // 81: varve.v1.FeedKeysRequest.from:type_name -> varve.v1.KeysPlace
+	127, // 82: varve.v1.UsedKeys.listed:type_name -> varve.v1.UsedKey
+	128, // 83: varve.v1.UsedKeys.next:type_name -> varve.v1.KeysPlace
+	130, // 84: varve.v1.EndedBranches.listed:type_name -> varve.v1.EndedBranch
+	1,   // 85: varve.v1.EndedBranch.role:type_name -> varve.v1.EndedBranch.Role
+	132, // 86: varve.v1.Deletions.listed:type_name -> varve.v1.Deletion
+	2,   // 87: varve.v1.Deletion.scope:type_name -> varve.v1.Deletion.Scope
+	102, // 88: varve.v1.FeedVersion.entry:type_name -> varve.v1.LogEntry
+	134, // 89: varve.v1.FeedVersion.changes:type_name -> varve.v1.FeedChange
+	57,  // 90: varve.v1.FeedVersion.gaps:type_name -> varve.v1.Recovery
+	88,  // 91: varve.v1.FeedChange.file:type_name -> varve.v1.File
+	135, // 92: varve.v1.FeedChange.merge:type_name -> varve.v1.MergeRules
+	137, // 93: varve.v1.Mirror.staged:type_name -> varve.v1.StagedVersion
+	102, // 94: varve.v1.StagedVersion.entry:type_name -> varve.v1.LogEntry
+	57,  // 95: varve.v1.StagedVersion.gaps:type_name -> varve.v1.Recovery
+	6,   // 96: varve.v1.ImportRequest.request_id:type_name -> varve.v1.RequestId
+	139, // 97: varve.v1.ImportRequest.versions:type_name -> varve.v1.ImportVersions
+	140, // 98: varve.v1.ImportRequest.begin:type_name -> varve.v1.ImportBegin
+	141, // 99: varve.v1.ImportRequest.part:type_name -> varve.v1.ImportPart
+	143, // 100: varve.v1.ImportRequest.snapshots:type_name -> varve.v1.ImportSnapshots
+	145, // 101: varve.v1.ImportRequest.finish:type_name -> varve.v1.ImportFinish
+	131, // 102: varve.v1.ImportRequest.deletions:type_name -> varve.v1.Deletions
+	142, // 103: varve.v1.ImportRequest.lost:type_name -> varve.v1.ImportLost
+	129, // 104: varve.v1.ImportRequest.ended_branches:type_name -> varve.v1.EndedBranches
+	126, // 105: varve.v1.ImportRequest.used_keys:type_name -> varve.v1.UsedKeys
+	144, // 106: varve.v1.ImportRequest.kept:type_name -> varve.v1.ImportKept
+	133, // 107: varve.v1.ImportVersions.versions:type_name -> varve.v1.FeedVersion
+	120, // 108: varve.v1.ImportBegin.branch:type_name -> varve.v1.Transaction
+	133, // 109: varve.v1.ImportPart.part:type_name -> varve.v1.FeedVersion
+	89,  // 110: varve.v1.ImportLost.blocks:type_name -> varve.v1.Block
+	99,  // 111: varve.v1.ImportSnapshots.snapshots:type_name -> varve.v1.Snapshot
+	103, // 112: varve.v1.ImportKept.listed:type_name -> varve.v1.Kept
+	67,  // 113: varve.v1.ImportFinish.settings:type_name -> varve.v1.Settings
+	150, // 114: varve.v1.Upgrade.nodes:type_name -> varve.v1.NodeBuild
+	149, // 115: varve.v1.Upgrade.left:type_name -> varve.v1.LeftBehind
+	8,   // 116: varve.v1.Varve.Init:input_type -> varve.v1.InitRequest
+	35,  // 117: varve.v1.Varve.Status:input_type -> varve.v1.StatusRequest
+	49,  // 118: varve.v1.Varve.ListNodes:input_type -> varve.v1.ListNodesRequest
+	51,  // 119: varve.v1.Varve.DrainNode:input_type -> varve.v1.DrainNodeRequest
+	52,  // 120: varve.v1.Varve.GetDrain:input_type -> varve.v1.GetDrainRequest
+	54,  // 121: varve.v1.Varve.RemoveNode:input_type -> varve.v1.RemoveNodeRequest
+	62,  // 122: varve.v1.Varve.OkToStop:input_type -> varve.v1.OkToStopRequest
+	146, // 123: varve.v1.Varve.GetUpgrade:input_type -> varve.v1.GetUpgradeRequest
+	147, // 124: varve.v1.Varve.FinishUpgrade:input_type -> varve.v1.FinishUpgradeRequest
+	58,  // 125: varve.v1.Varve.RecoverNamespace:input_type -> varve.v1.RecoverNamespaceRequest
+	60,  // 126: varve.v1.Varve.RecoverRoot:input_type -> varve.v1.RecoverRootRequest
+	15,  // 127: varve.v1.Varve.CreateKey:input_type -> varve.v1.CreateKeyRequest
+	16,  // 128: varve.v1.Varve.UpdateKey:input_type -> varve.v1.UpdateKeyRequest
+	17,  // 129: varve.v1.Varve.RevokeKey:input_type -> varve.v1.RevokeKeyRequest
+	18,  // 130: varve.v1.Varve.ListKeys:input_type -> varve.v1.ListKeysRequest
+	20,  // 131: varve.v1.Varve.SetPublic:input_type -> varve.v1.SetPublicRequest
+	22,  // 132: varve.v1.Varve.RotateKey:input_type -> varve.v1.RotateKeyRequest
+	23,  // 133: varve.v1.Varve.RotateToken:input_type -> varve.v1.RotateTokenRequest
+	25,  // 134: varve.v1.Varve.CreateShare:input_type -> varve.v1.CreateShareRequest
+	26,  // 135: varve.v1.Varve.ListShares:input_type -> varve.v1.ListSharesRequest
+	27,  // 136: varve.v1.Varve.RevokeShare:input_type -> varve.v1.RevokeShareRequest
+	30,  // 137: varve.v1.Varve.PublishSnapshot:input_type -> varve.v1.PublishSnapshotRequest
+	31,  // 138: varve.v1.Varve.UnpublishSnapshot:input_type -> varve.v1.UnpublishSnapshotRequest
+	33,  // 139: varve.v1.Varve.ListPublications:input_type -> varve.v1.ListPublicationsRequest
+	69,  // 140: varve.v1.Varve.CreateNamespace:input_type -> varve.v1.CreateNamespaceRequest
+	70,  // 141: varve.v1.Varve.GetNamespace:input_type -> varve.v1.GetNamespaceRequest
+	71,  // 142: varve.v1.Varve.ListNamespaces:input_type -> varve.v1.ListNamespacesRequest
+	73,  // 143: varve.v1.Varve.UpdateNamespace:input_type -> varve.v1.UpdateNamespaceRequest
+	74,  // 144: varve.v1.Varve.DeleteNamespace:input_type -> varve.v1.DeleteNamespaceRequest
+	83,  // 145: varve.v1.Varve.Commit:input_type -> varve.v1.CommitRequest
+	85,  // 146: varve.v1.Varve.Settle:input_type -> varve.v1.SettleRequest
+	86,  // 147: varve.v1.Varve.Stat:input_type -> varve.v1.StatRequest
+	90,  // 148: varve.v1.Varve.List:input_type -> varve.v1.ListRequest
+	92,  // 149: varve.v1.Varve.ReadFiles:input_type -> varve.v1.ReadFilesRequest
+	100, // 150: varve.v1.Varve.Log:input_type -> varve.v1.LogRequest
+	108, // 151: varve.v1.Varve.Diff:input_type -> varve.v1.DiffRequest
+	104, // 152: varve.v1.Varve.MeasureHistory:input_type -> varve.v1.MeasureHistoryRequest
+	112, // 153: varve.v1.Varve.FindBlocks:input_type -> varve.v1.FindBlocksRequest
+	121, // 154: varve.v1.Varve.Audit:input_type -> varve.v1.AuditRequest
+	10,  // 155: varve.v1.Varve.ListLost:input_type -> varve.v1.ListLostRequest
+	114, // 156: varve.v1.Varve.BeginTransaction:input_type -> varve.v1.BeginTransactionRequest
+	115, // 157: varve.v1.Varve.CommitTransaction:input_type -> varve.v1.CommitTransactionRequest
+	116, // 158: varve.v1.Varve.AbortTransaction:input_type -> varve.v1.TransactionRequest
+	116, // 159: varve.v1.Varve.RenewTransaction:input_type -> varve.v1.TransactionRequest
+	118, // 160: varve.v1.Varve.ListTransactions:input_type -> varve.v1.ListTransactionsRequest
+	95,  // 161: varve.v1.Varve.CreateSnapshot:input_type -> varve.v1.CreateSnapshotRequest
+	96,  // 162: varve.v1.Varve.DeleteSnapshot:input_type -> varve.v1.DeleteSnapshotRequest
+	97,  // 163: varve.v1.Varve.ListSnapshots:input_type -> varve.v1.ListSnapshotsRequest
+	123, // 164: varve.v1.Varve.Feed:input_type -> varve.v1.FeedRequest
+	125, // 165: varve.v1.Varve.FeedKeys:input_type -> varve.v1.FeedKeysRequest
+	138, // 166: varve.v1.Varve.Import:input_type -> varve.v1.ImportRequest
+	9,   // 167: varve.v1.Varve.Init:output_type -> varve.v1.InitResponse
+	36,  // 168: varve.v1.Varve.Status:output_type -> varve.v1.StatusResponse
+	50,  // 169: varve.v1.Varve.ListNodes:output_type -> varve.v1.ListNodesResponse
+	48,  // 170: varve.v1.Varve.DrainNode:output_type -> varve.v1.Node
+	53,  // 171: varve.v1.Varve.GetDrain:output_type -> varve.v1.Drain
+	56,  // 172: varve.v1.Varve.RemoveNode:output_type -> varve.v1.RemoveNodeResponse
+	63,  // 173: varve.v1.Varve.OkToStop:output_type -> varve.v1.OkToStopResponse
+	148, // 174: varve.v1.Varve.GetUpgrade:output_type -> varve.v1.Upgrade
+	148, // 175: varve.v1.Varve.FinishUpgrade:output_type -> varve.v1.Upgrade
+	59,  // 176: varve.v1.Varve.RecoverNamespace:output_type -> varve.v1.RecoverNamespaceResponse
+	61,  // 177: varve.v1.Varve.RecoverRoot:output_type -> varve.v1.RecoverRootResponse
+	14,  // 178: varve.v1.Varve.CreateKey:output_type -> varve.v1.Key
+	14,  // 179: varve.v1.Varve.UpdateKey:output_type -> varve.v1.Key
+	14,  // 180: varve.v1.Varve.RevokeKey:output_type -> varve.v1.Key
+	19,  // 181: varve.v1.Varve.ListKeys:output_type -> varve.v1.ListKeysResponse
+	21,  // 182: varve.v1.Varve.SetPublic:output_type -> varve.v1.SetPublicResponse
+	14,  // 183: varve.v1.Varve.RotateKey:output_type -> varve.v1.Key
+	24,  // 184: varve.v1.Varve.RotateToken:output_type -> varve.v1.TokenRotation
+	14,  // 185: varve.v1.Varve.CreateShare:output_type -> varve.v1.Key
+	19,  // 186: varve.v1.Varve.ListShares:output_type -> varve.v1.ListKeysResponse
+	14,  // 187: varve.v1.Varve.RevokeShare:output_type -> varve.v1.Key
+	29,  // 188: varve.v1.Varve.PublishSnapshot:output_type -> varve.v1.Publication
+	32,  // 189: varve.v1.Varve.UnpublishSnapshot:output_type -> varve.v1.UnpublishSnapshotResponse
+	34,  // 190: varve.v1.Varve.ListPublications:output_type -> varve.v1.ListPublicationsResponse
+	68,  // 191: varve.v1.Varve.CreateNamespace:output_type -> varve.v1.Namespace
+	68,  // 192: varve.v1.Varve.GetNamespace:output_type -> varve.v1.Namespace
+	72,  // 193: varve.v1.Varve.ListNamespaces:output_type -> varve.v1.ListNamespacesResponse
+	68,  // 194: varve.v1.Varve.UpdateNamespace:output_type -> varve.v1.Namespace
+	75,  // 195: varve.v1.Varve.DeleteNamespace:output_type -> varve.v1.DeleteNamespaceResponse
+	7,   // 196: varve.v1.Varve.Commit:output_type -> varve.v1.Outcome
+	7,   // 197: varve.v1.Varve.Settle:output_type -> varve.v1.Outcome
+	87,  // 198: varve.v1.Varve.Stat:output_type -> varve.v1.StatResponse
+	91,  // 199: varve.v1.Varve.List:output_type -> varve.v1.ListResponse
+	93,  // 200: varve.v1.Varve.ReadFiles:output_type -> varve.v1.ReadFilesResponse
+	101, // 201: varve.v1.Varve.Log:output_type -> varve.v1.LogResponse
+	109, // 202: varve.v1.Varve.Diff:output_type -> varve.v1.DiffResponse
+	105, // 203: varve.v1.Varve.MeasureHistory:output_type -> varve.v1.MeasureHistoryResponse
+	113, // 204: varve.v1.Varve.FindBlocks:output_type -> varve.v1.FindBlocksResponse
+	122, // 205: varve.v1.Varve.Audit:output_type -> varve.v1.AuditResponse
+	11,  // 206: varve.v1.Varve.ListLost:output_type -> varve.v1.ListLostResponse
+	7,   // 207: varve.v1.Varve.BeginTransaction:output_type -> varve.v1.Outcome
+	7,   // 208: varve.v1.Varve.CommitTransaction:output_type -> varve.v1.Outcome
+	117, // 209: varve.v1.Varve.AbortTransaction:output_type -> varve.v1.AbortTransactionResponse
+	120, // 210: varve.v1.Varve.RenewTransaction:output_type -> varve.v1.Transaction
+	119, // 211: varve.v1.Varve.ListTransactions:output_type -> varve.v1.ListTransactionsResponse
+	7,   // 212: varve.v1.Varve.CreateSnapshot:output_type -> varve.v1.Outcome
+	7,   // 213: varve.v1.Varve.DeleteSnapshot:output_type -> varve.v1.Outcome
+	98,  // 214: varve.v1.Varve.ListSnapshots:output_type -> varve.v1.ListSnapshotsResponse
+	124, // 215: varve.v1.Varve.Feed:output_type -> varve.v1.FeedResponse
+	126, // 216: varve.v1.Varve.FeedKeys:output_type -> varve.v1.UsedKeys
+	7,   // 217: varve.v1.Varve.Import:output_type -> varve.v1.Outcome
+	167, // [167:218] is the sub-list for method output_type
+	116, // [116:167] is the sub-list for method input_type
+	116, // [116:116] is the sub-list for extension type_name
+	116, // [116:116] is the sub-list for extension extendee
+	0,   // [0:116] is the sub-list for field type_name
 }
 
 func init() { file_varvepb_varve_proto_init() }
@@ -11706,30 +12702,33 @@ func file_varvepb_varve_proto_init() {
 	file_varvepb_varve_proto_msgTypes[4].OneofWrappers = []any{}
 	file_varvepb_varve_proto_msgTypes[13].OneofWrappers = []any{}
 	file_varvepb_varve_proto_msgTypes[17].OneofWrappers = []any{}
-	file_varvepb_varve_proto_msgTypes[35].OneofWrappers = []any{}
+	file_varvepb_varve_proto_msgTypes[19].OneofWrappers = []any{}
+	file_varvepb_varve_proto_msgTypes[27].OneofWrappers = []any{}
+	file_varvepb_varve_proto_msgTypes[28].OneofWrappers = []any{}
 	file_varvepb_varve_proto_msgTypes[48].OneofWrappers = []any{}
-	file_varvepb_varve_proto_msgTypes[51].OneofWrappers = []any{}
-	file_varvepb_varve_proto_msgTypes[52].OneofWrappers = []any{}
-	file_varvepb_varve_proto_msgTypes[60].OneofWrappers = []any{
+	file_varvepb_varve_proto_msgTypes[61].OneofWrappers = []any{}
+	file_varvepb_varve_proto_msgTypes[64].OneofWrappers = []any{}
+	file_varvepb_varve_proto_msgTypes[65].OneofWrappers = []any{}
+	file_varvepb_varve_proto_msgTypes[73].OneofWrappers = []any{
 		(*Change_Put)(nil),
 		(*Change_Delete)(nil),
 		(*Change_Copy)(nil),
 		(*Change_Restore)(nil),
 	}
-	file_varvepb_varve_proto_msgTypes[62].OneofWrappers = []any{}
-	file_varvepb_varve_proto_msgTypes[66].OneofWrappers = []any{}
-	file_varvepb_varve_proto_msgTypes[68].OneofWrappers = []any{
+	file_varvepb_varve_proto_msgTypes[75].OneofWrappers = []any{}
+	file_varvepb_varve_proto_msgTypes[79].OneofWrappers = []any{}
+	file_varvepb_varve_proto_msgTypes[81].OneofWrappers = []any{
 		(*PublishPart_Change)(nil),
 		(*PublishPart_DataBytes)(nil),
 		(*PublishPart_EndCrc32C)(nil),
 		(*PublishPart_Commit)(nil),
 		(*PublishPart_Known)(nil),
 	}
-	file_varvepb_varve_proto_msgTypes[98].OneofWrappers = []any{}
-	file_varvepb_varve_proto_msgTypes[102].OneofWrappers = []any{}
-	file_varvepb_varve_proto_msgTypes[104].OneofWrappers = []any{}
-	file_varvepb_varve_proto_msgTypes[107].OneofWrappers = []any{}
-	file_varvepb_varve_proto_msgTypes[122].OneofWrappers = []any{
+	file_varvepb_varve_proto_msgTypes[111].OneofWrappers = []any{}
+	file_varvepb_varve_proto_msgTypes[115].OneofWrappers = []any{}
+	file_varvepb_varve_proto_msgTypes[117].OneofWrappers = []any{}
+	file_varvepb_varve_proto_msgTypes[120].OneofWrappers = []any{}
+	file_varvepb_varve_proto_msgTypes[135].OneofWrappers = []any{
 		(*ImportRequest_Source)(nil),
 		(*ImportRequest_Versions)(nil),
 		(*ImportRequest_Begin)(nil),
@@ -11748,7 +12747,7 @@ func file_varvepb_varve_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_varvepb_varve_proto_rawDesc), len(file_varvepb_varve_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   141,
+			NumMessages:   154,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -65,10 +65,13 @@ type Guard struct {
 	sighted  atomic.Pointer[sighting]
 	// secrets has those of the map's keys that have been used, by Proof.
 	secrets sync.Map
-	// proved has the Proof of each Authorization header that has shown the secret of a key in the map. That is all that is
+	// proved has a provedHeader for each Authorization header that has shown the secret of a key in the map. That is all that is
 	// remembered: whether the key and the secret still hold is looked up for each request. It goes by the header's SHA-256, so that the time
 	// which a look takes says nothing of a secret.
 	proved sync.Map
+	// keyless stands for the header of a request that has none, and nobody is every caller of a guard that is open.
+	keyless provedHeader
+	nobody  holder
 }
 
 // New returns a guard. Without an authority it is open.
@@ -98,10 +101,11 @@ func keyIn(m *cluster.Map, accessKey string) *clusterpb.Key {
 func (g *Guard) Caller(ctx context.Context, proof Proof) (Caller, error) {
 	accessKey := proof.accessKey
 	if g.Open() {
-		return counted(ctx, Caller{guard: g})
+		return counted(ctx, Caller{g, &g.nobody})
 	}
 	g.news.keepUp(ctx)
-	key := keyIn(g.maps.Map(), accessKey)
+	m := g.maps.Map()
+	key := keyIn(m, accessKey)
 	if key != nil && !key.Revoked && accessKey != cluster.Anonymous && g.news.lapsed() && !g.mendsRoot(key) {
 		if err := g.checkWord(ctx, key.AccessKey); err != nil {
 			return Caller{}, err
@@ -117,7 +121,7 @@ func (g *Guard) Caller(ctx context.Context, proof Proof) (Caller, error) {
 	if key == nil || cluster.IsPublication(key) {
 		return Caller{}, errs.New(errs.Denied, "the access key is not of this cluster")
 	}
-	caller := Caller{guard: g, accessKey: key.AccessKey, name: key.Name, secret: proof.secret}
+	caller := Caller{g, &holder{accessKey: key.AccessKey, name: key.Name, secret: proof.secret}}
 	if key.ExpiresUnix != 0 {
 		if _, err := g.awaitNow(ctx); err != nil {
 			return Caller{}, err
@@ -125,6 +129,9 @@ func (g *Guard) Caller(ctx context.Context, proof Proof) (Caller, error) {
 	}
 	if err := caller.checkLive(key); err != nil {
 		return Caller{}, err
+	}
+	if key.ExpiresUnix == 0 && key.PreviousUntilUnix == 0 {
+		caller.checkedIn, caller.checked = m, key
 	}
 	if key.AccessKey != cluster.Anonymous {
 		trust.ConnOf(ctx).Vouch()
@@ -158,13 +165,27 @@ func errRevoked() error { return errs.New(errs.Denied, "the access key has been 
 
 // Caller is whoever made a request. Its rights are those of the moment at which they are asked for.
 type Caller struct {
-	guard           *Guard
+	guard *Guard
+	*holder
+}
+
+// holder never changes, so the requests of one key can share it.
+type holder struct {
 	accessKey, name string
 	secret          secretID
+	// checked is the key's record, if it holds for as long as the map is checkedIn and the token stays. That spares the usual
+	// request a search for each question.
+	checkedIn *cluster.Map
+	checked   *clusterpb.Key
 }
 
 // Name is that of the caller's key, and empty if the guard is open.
-func (c Caller) Name() string { return c.name }
+func (c Caller) Name() string {
+	if c.holder == nil {
+		return ""
+	}
+	return c.name
+}
 
 // Anonymous reports whether the caller has shown no key where keys count.
 func (c Caller) Anonymous() bool { return !c.guard.Open() && c.accessKey == cluster.Anonymous }
@@ -205,11 +226,18 @@ func (c Caller) refusal(needed string, args ...any) error {
 
 // key returns the caller's record as it is now, or nil once that opens nothing any more.
 func (c Caller) key() *clusterpb.Key {
+	if c.unchanged() {
+		return c.checked
+	}
 	key := c.guard.maps.Map().Key(c.accessKey)
 	if c.checkLive(key) != nil {
 		return nil
 	}
 	return key
+}
+
+func (c Caller) unchanged() bool {
+	return c.guard.maps.Map() == c.checkedIn && (c.secret.authority == c.guard.ring.Oldest() || c.accessKey == cluster.Anonymous)
 }
 
 // checkLive looks at the clock only for a key that has an end.

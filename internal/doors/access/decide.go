@@ -41,13 +41,13 @@ const (
 // noPath is the prefix by which clients ask whether a ref names anything, since no path begins with it.
 const noPath = "/"
 
-func (n Need) metBy(grant *varvepb.Grant) bool {
+func (n *Need) metBy(grant *varvepb.Grant) bool {
 	inSnapshot := grant.Snapshot == "" || grant.Snapshot == n.Ref || n.Extent == AnyPart
 	inFolder := strings.HasPrefix(n.Path, grant.Folder) || n.Extent != AllOfPath
 	return grant.Right >= n.Right && inSnapshot && inFolder && cluster.ScopeOf(grant).Reaches(n.Namespace)
 }
 
-func (n Need) metByKey(key *clusterpb.Key) bool {
+func (n *Need) metByKey(key *clusterpb.Key) bool {
 	return cluster.RightOf(key, n.Namespace) >= n.Right || slices.ContainsFunc(key.GetLimitedGrants(), n.metBy)
 }
 
@@ -75,16 +75,24 @@ func (c Caller) Decide(ctx context.Context, need Need) error {
 	if err := c.guard.checkWord(ctx, c.accessKey); err != nil {
 		return err
 	}
-	if c.is(ctx, need.Right, func() bool { return c.Allows(need) }) {
+	if c.guard.Open() {
 		return nil
 	}
+	c.guard.news.keepUp(ctx)
+	if c.Allows(need) || c.hearsMore(ctx, need.Right) && c.Allows(need) {
+		return nil
+	}
+	return c.refuse(need)
+}
+
+func (c Caller) refuse(need Need) error {
 	if parts := c.Parts(need.Namespace); len(parts) > 0 {
 		return c.refusal("the right to %s %.200q; there it may only %s", verb(need.Right), need.String(), describeGrants(parts))
 	}
 	return c.refusal("the right to %s %.80q", verb(need.Right), need.Namespace)
 }
 
-func (n Need) String() string {
+func (n *Need) String() string {
 	return names.Scope{Namespace: n.Namespace, Snapshot: n.Ref, Folder: n.Path}.String()
 }
 
@@ -100,16 +108,9 @@ func describeGrants(grants []*varvepb.Grant) string {
 	return strings.Join(described, ", ")
 }
 
-// is asks the root before it says no, since a right may be only moments old, unless it is one that the caller can never have.
-func (c Caller) is(ctx context.Context, right Right, allowed func() bool) bool {
-	if c.guard.Open() {
-		return true
-	}
-	c.guard.news.keepUp(ctx)
-	if allowed() {
-		return true
-	}
-	return (!c.Anonymous() || right == Read) && c.guard.news.catchUp(ctx) && allowed()
+// hearsMore asks the root before a refusal, since a right may be only moments old, unless it is one that the caller can never have.
+func (c Caller) hearsMore(ctx context.Context, right Right) bool {
+	return (!c.Anonymous() || right == Read) && c.guard.news.catchUp(ctx)
 }
 
 // May is Decide for a whole namespace.
@@ -163,12 +164,16 @@ func (c Caller) SeesOnlyAsFolder(namespace, ref, path string) bool {
 
 // MayWriteSomewhere is for a body that must be read before it is known where it goes.
 func (c Caller) MayWriteSomewhere(ctx context.Context) error {
+	if c.guard.Open() {
+		return nil
+	}
+	c.guard.news.keepUp(ctx)
 	writes := func(grant *varvepb.Grant) bool { return grant.Right >= Write }
 	writer := func() bool {
 		key := c.key()
 		return key.GetAdmin() || slices.ContainsFunc(key.GetGrants(), writes) || slices.ContainsFunc(key.GetLimitedGrants(), writes)
 	}
-	if c.is(ctx, Write, writer) {
+	if writer() || c.hearsMore(ctx, Write) && writer() {
 		return nil
 	}
 	return c.refusal("the right to write")
@@ -181,7 +186,8 @@ func (c Caller) Has(right Right, namespace string) bool {
 
 // HasInPart is Has for any folder of the namespace.
 func (c Caller) HasInPart(right Right, namespace string) bool {
-	return c.guard.Open() || Need{Right: right, Namespace: namespace, Extent: AnyPath}.metByKey(c.key())
+	need := Need{Right: right, Namespace: namespace, Extent: AnyPath}
+	return c.guard.Open() || need.metByKey(c.key())
 }
 
 // Parts returns the grants of the caller's own key for snapshots and folders of a namespace.

@@ -53,7 +53,7 @@ const forEver = time.Duration(1<<63 - 1)
 
 // paced leaves out a namespace that is public as a whole, which the labs' own jobs may read without a key.
 func (c Caller) paced(namespace string) bool {
-	return c.accessKey == "" && c.guard != nil && c.guard.pace.bytesPerSecond > 0 && !c.Sees(namespace)
+	return c.holder != nil && c.Anonymous() && c.guard.pace.bytesPerSecond > 0 && !c.Sees(namespace)
 }
 
 // AwaitTurn comes before a request that has been let in is served.

@@ -7,6 +7,7 @@ import (
 	"encoding/base64"
 	"net/http"
 	"strings"
+	"sync/atomic"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/trust"
@@ -111,15 +112,40 @@ func (g *Guard) Prove(ctx context.Context, accessKey string, shows func(secret s
 	return Proof{}, false
 }
 
+// provedHeader is an Authorization header that has shown a secret, and the caller that it last stood for.
+type provedHeader struct {
+	proof Proof
+	last  atomic.Pointer[holder]
+}
+
+// callerAgain is Caller, which it spares all its work while the map has not changed.
+func (g *Guard) callerAgain(ctx context.Context, header *provedHeader) (Caller, error) {
+	g.news.keepUp(ctx)
+	caller := Caller{g, header.last.Load()}
+	if caller.holder != nil && caller.unchanged() && !g.news.lapsed() {
+		if caller.accessKey != cluster.Anonymous {
+			trust.ConnOf(ctx).Vouch()
+		}
+		return counted(ctx, caller)
+	}
+	caller, err := g.Caller(ctx, header.proof)
+	header.last.Store(caller.holder)
+	return caller, err
+}
+
 // Basic returns the caller that a request names by HTTP Basic authentication.
 func (g *Guard) Basic(r *http.Request) (Caller, error) {
-	if g.Open() || len(r.Header["Authorization"]) == 0 {
+	if g.Open() {
 		return g.Caller(r.Context(), Proof{})
 	}
-	header := r.Header["Authorization"][0]
+	headers := r.Header["Authorization"]
+	if len(headers) == 0 {
+		return g.callerAgain(r.Context(), &g.keyless)
+	}
+	header := headers[0]
 	sum := sha256.Sum256(append(make([]byte, 0, usualHeaderBytes), header...))
-	if proof, found := g.proved.Load(sum); found {
-		return g.Caller(r.Context(), *proof.(*Proof))
+	if known, found := g.proved.Load(sum); found {
+		return g.callerAgain(r.Context(), known.(*provedHeader))
 	}
 	accessKey, secret, _ := r.BasicAuth() // A malformed header has no access key.
 	proof, err := g.ProveSecret(r.Context(), accessKey, secret)
@@ -128,7 +154,7 @@ func (g *Guard) Basic(r *http.Request) (Caller, error) {
 	}
 	// Only the usual spelling is kept, so that there is one for each secret.
 	if key := keyIn(g.maps.Map(), accessKey); key != nil && header == "Basic "+base64.StdEncoding.EncodeToString([]byte(accessKey+":"+secret)) {
-		g.proved.Store(sum, &Proof{key.AccessKey, proof.secret})
+		g.proved.Store(sum, &provedHeader{proof: Proof{key.AccessKey, proof.secret}})
 	}
 	return g.Caller(r.Context(), proof)
 }

@@ -89,7 +89,7 @@ func (w Writer) IdempotencyKey(given string) string {
 		return given
 	}
 	// The hash tells long ones apart, and keeps others from guessing their way into the key's own.
-	return fmt.Sprintf("%.100s (of key %s, %.16x)", given, w.caller.name, sha256.Sum256([]byte(given)))
+	return fmt.Sprintf("%.30s (of key %s, %.16x)", given, w.caller.name, sha256.Sum256([]byte(given)))
 }
 
 // Own gives a commit's options that idempotency key.
