@@ -2,26 +2,34 @@ package consensus
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tidewater-imaging/varve/internal/base/beat"
 	"github.com/tidewater-imaging/varve/proto/consensuspb"
 )
 
 // A busy node talks once a beat. The proposals and fresh reads of all its groups gather, and enter Raft in one turn of
 // the loop, so they share one sync and one message to each peer. The peer answers in one message too, after its own
-// sync. Only time depends on any of this.
+// sync. That saves cores and disks, so a node has a beat only while its requests are many, or those are short (package beat).
+// Only time depends on any of this.
 
-// beat holds the requests that wait for the next one. It is under inbox.mu.
-type beat struct {
-	shortest time.Duration
+// gathering holds the requests that wait for the next beat. It is under inbox.mu.
+type gathering struct {
+	// usual is Config.Beat. shortest is what the load makes of that, and pressure says how short cores or disks are, from 0 to 1.
+	usual, shortest time.Duration
+	pressure        float64
+	rate            beat.Rate
+	// queueDelay is the loop's. It is how much longer than at best the quickest commits now take.
+	queueDelay atomic.Int64
+
 	timer    *time.Timer
 	strikeAt time.Time // while the timer runs
 	waiting  []task
 	due      bool
 	last     time.Time
-	lastSize int
 	// load is the size of the latest beats, and falls slowly.
 	load int
 	// senders has those of this beat's batches, and of the two beats before.
@@ -37,11 +45,22 @@ type senders uint64
 
 func senderOf(node uint32) senders { return 1 << (node % 64) }
 
+// beatLoad is the part of the load that the inbox does not measure itself.
+func (h *Host) beatLoad() beat.Load {
+	return beat.Load{UnderWay: int(h.inFlight.requests.Load()), Strain: h.config.Net.Strain()}
+}
+
+func (b *gathering) follow(load beat.Load, now time.Time) {
+	load.PerSecond, load.Queue = b.rate.PerSecond(now), time.Duration(b.queueDelay.Load())
+	b.shortest = min(beat.Length(b.usual, load), b.usual)
+	b.pressure = max(load.Strain, min(float64(load.Queue)/float64(max(2*b.usual, 1)), 1))
+}
+
 // length follows the load. Raft costs by the group and the beat, so the more requests a beat has, the more a longer one saves.
 // While gateways' batches end the beats, it outlasts theirs.
-func (b *beat) length() time.Duration {
+func (b *gathering) length() time.Duration {
 	const requestsPerStep = 32
-	steps := min(b.load, 2*requestsPerStep)
+	steps := int(b.pressure * float64(min(b.load, 2*requestsPerStep)))
 	if b.senders[1]|b.senders[2] != 0 {
 		steps *= 2
 	}
@@ -50,7 +69,7 @@ func (b *beat) length() time.Duration {
 
 // timeout is how long a new request may wait. One that comes after a quiet beat waits for nothing. A gateway has gathered
 // its batch already, so that waits only for those of the other gateways, which beat at the same time.
-func (b *beat) timeout(now time.Time, sender senders) time.Duration {
+func (b *gathering) timeout(now time.Time, sender senders) time.Duration {
 	const busyLoad, restOfWrite = 16, 200 * time.Microsecond
 	wait := b.length() - now.Sub(b.last)
 	b.senders[0] |= sender
@@ -67,8 +86,8 @@ func (b *beat) timeout(now time.Time, sender senders) time.Duration {
 	return b.shortest
 }
 
-// postOnBeat is post for a request. sender is empty unless it is a gateway's batch. One that is alone, as the last was, waits for nothing.
-func (in *inbox) postOnBeat(work task, sender senders, alone bool) bool {
+// postOnBeat is post for a request. sender is empty unless it is a gateway's batch.
+func (in *inbox) postOnBeat(work task, sender senders, now time.Time, load beat.Load) bool {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	if in.closed {
@@ -76,12 +95,13 @@ func (in *inbox) postOnBeat(work task, sender senders, alone bool) bool {
 	}
 	b := &in.beat
 	b.waiting = append(b.waiting, work)
+	b.rate.Note(now)
 	if len(b.waiting) > 1 && b.senders[0]&sender == sender {
 		return true
 	}
-	now := time.Now()
+	b.follow(load, now)
 	switch wait := b.timeout(now, sender); {
-	case wait <= 0 || alone && b.lastSize == 1:
+	case wait <= 0:
 		b.due = true
 		signal(in.wake)
 	case b.timer == nil:
@@ -101,11 +121,10 @@ func (in *inbox) strike() {
 }
 
 // takeInto moves the requests to the head of a turn's work.
-func (b *beat) takeInto(work []task) []task {
+func (b *gathering) takeInto(work []task) []task {
 	b.due = false
 	if len(b.waiting) > 0 {
-		b.last, b.lastSize = time.Now(), len(b.waiting)
-		b.load = max(b.lastSize, b.load*3/4)
+		b.last, b.load = time.Now(), max(len(b.waiting), b.load*3/4)
 		b.planNext()
 		if !b.strikeAt.IsZero() {
 			b.timer.Stop()
@@ -119,7 +138,7 @@ func (b *beat) takeInto(work []task) []task {
 }
 
 // planNext follows a beat.
-func (b *beat) planNext() {
+func (b *gathering) planNext() {
 	b.between++
 	switch {
 	case b.senders[0] != 0:
@@ -130,6 +149,14 @@ func (b *beat) planNext() {
 		return // Those senders are still expected.
 	}
 	b.senders = [3]senders{0, b.senders[0], b.senders[1]}
+}
+
+// noteCommitted times the newest proposal that has just been committed. If even the quickest are slow, some disk or loop has a queue.
+func (r *replica) noteCommitted() {
+	l, after := &r.host.loop, r.proposedAfter(r.commit)
+	if after > 0 && r.proposed[after-1].index == r.commit {
+		l.queue.Note(l.now, l.now.Sub(r.proposed[after-1].loggedAt))
+	}
 }
 
 // announces reports whether an append would only tell a follower of the commit index, and so needs no answer.

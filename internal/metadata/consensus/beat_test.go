@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tidewater-imaging/varve/internal/base/beat"
 	"github.com/tidewater-imaging/varve/internal/base/transport/transporttest"
 )
 
@@ -93,16 +94,42 @@ func TestAFollowerThatIsBehindWaitsForNoTickBetweenSmallAndLargeEntries(t *testi
 }
 
 // Two gateways' batches come a millisecond apart, every 16 ms.
+var shortOfCores = beat.Load{UnderWay: 100, Strain: 1}
+
+func TestALeaderWaitsForNoBeatUnlessCoresOrDisksAreShort(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const ms = time.Millisecond
+		in := &inbox{wake: make(chan struct{}, 1), beat: gathering{usual: 4 * ms}}
+		secondWaits := func(load beat.Load) (waited time.Duration) {
+			time.Sleep(time.Second)
+			for range 2 {
+				began := time.Now()
+				in.postOnBeat(taskFunc(nil), 0, began, load)
+				<-in.wake
+				in.take(nil, false)
+				waited = time.Since(began)
+			}
+			return waited
+		}
+		idle := beat.Load{UnderWay: 100}
+		calm, strained, alone := secondWaits(idle), secondWaits(shortOfCores), secondWaits(beat.Load{UnderWay: 1, Strain: 1})
+		in.beat.queueDelay.Store(int64(5 * ms))
+		if queued := secondWaits(idle); calm != 0 || alone != 0 || strained < 4*ms || queued < 4*ms {
+			t.Errorf("a request waits %v as a rule, %v if it is alone, %v for cores and %v for disks", calm, alone, strained, queued)
+		}
+	})
+}
+
 func TestABusyLeaderWaitsForItsGatewaysBatchesAndNoLonger(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const ms = time.Millisecond
-		in := &inbox{wake: make(chan struct{}, 1), beat: beat{shortest: 4 * ms}}
+		in := &inbox{wake: make(chan struct{}, 1), beat: gathering{usual: 4 * ms}}
 		round := func(gateways ...uint32) (requests int, waited time.Duration) {
 			began := time.Now()
 			for i, node := range gateways {
 				time.Sleep(time.Duration(i) * ms)
 				for range 40 {
-					in.postOnBeat(taskFunc(nil), senderOf(node), false)
+					in.postOnBeat(taskFunc(nil), senderOf(node), time.Now(), shortOfCores)
 				}
 			}
 			<-in.wake
@@ -128,11 +155,11 @@ func TestABusyLeaderWaitsForItsGatewaysBatchesAndNoLonger(t *testing.T) {
 func TestALeaderHasTwoRoundsBetweenBatchesAndStillKnowsTheirSenders(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const ms = time.Millisecond
-		in := &inbox{wake: make(chan struct{}, 1), beat: beat{shortest: 4 * ms}}
+		in := &inbox{wake: make(chan struct{}, 1), beat: gathering{usual: 4 * ms}}
 		round := func(requests int, from senders) time.Duration {
 			began := time.Now()
 			for range requests {
-				in.postOnBeat(taskFunc(nil), from, false)
+				in.postOnBeat(taskFunc(nil), from, time.Now(), shortOfCores)
 			}
 			<-in.wake
 			in.take(nil, false)

@@ -71,7 +71,7 @@ type Config struct {
 	MemoryBytes int64
 	// Tick is Raft's unit of time; 0 means 50 ms. A heartbeat is sent every 2, and an election follows 10 to 20 without one.
 	Tick time.Duration
-	// Beat is the least that a busy host gathers proposals and fresh reads for (beat.go). With 0 nothing waits.
+	// Beat is the least that a host which is short of cores gathers proposals and fresh reads for (beat.go). With 0 nothing waits.
 	Beat time.Duration
 	// MaxLogBytes bounds the shared log, but while it is stretched for a follower's snapshot; 0 means 256 MiB.
 	MaxLogBytes int64

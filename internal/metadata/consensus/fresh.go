@@ -47,7 +47,7 @@ func (h *Host) FreshAt(group uint64, begin func(committed uint64), done func(err
 	}
 	now := time.Now()
 	rd := &read{replica: r, begin: begin, done: done, deadline: now.Add(answerWait + slowWait), watch: h.config.Stages.Begin(stages.FreshQueue, now)}
-	if !h.inbox.postOnBeat(rd, 0, h.inFlight.requests.Load() == 1) {
+	if !h.inbox.postOnBeat(rd, 0, now, h.beatLoad()) {
 		rd.finish(h.stopped())
 	}
 }

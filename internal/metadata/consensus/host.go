@@ -107,7 +107,7 @@ func newHost(config Config, blank bool) *Host {
 		loopDone:  make(chan struct{}),
 	}
 	h.inbox.wake = make(chan struct{}, 1)
-	h.inbox.beat.shortest = config.Beat
+	h.inbox.beat.usual = config.Beat
 	h.appliers.ready.L = &h.appliers.mu
 	h.loop = newLoop(h)
 	h.integrity.init(blank)

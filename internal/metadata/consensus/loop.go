@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tidewater-imaging/varve/internal/base/beat"
 	"github.com/tidewater-imaging/varve/internal/base/pulse"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus/backing"
@@ -20,7 +21,7 @@ func (f taskFunc) run() { f() }
 type inbox struct {
 	mu       sync.Mutex
 	work     []task
-	beat     beat
+	beat     gathering
 	suspects map[uint32]struct{}
 	closed   bool
 	wake     chan struct{}
@@ -89,6 +90,7 @@ type loop struct {
 	syncs           uint64 // of the log, at the last tick
 	catchUp         catchUp
 
+	queue  beat.Queue // of commits
 	late   late
 	outbox *backing.Outbox
 }
@@ -182,6 +184,7 @@ func (l *loop) tick() {
 		r.do(func() { r.tick(now) })
 	}
 	l.host.stretch.tickedAt.Store(&now)
+	l.host.inbox.beat.queueDelay.Store(int64(l.queue.Delay(now)))
 	l.tickPeers()
 	l.late.tick(l.ticks, l.outbox.TakeNeedless())
 	l.saveCommits()

@@ -74,6 +74,7 @@ type proposal struct {
 	deadline    time.Time
 	grace       time.Duration // added to the deadline once it has an entry
 	term, index uint64        // of its entry, once it has one
+	loggedAt    time.Time     // likewise
 	result      any           // once that is applied
 	checked     bool
 	sender      senders // if it is a gateway's batch
@@ -121,7 +122,7 @@ func (h *Host) submit(group uint64, p *proposal) {
 	if p.checked {
 		p.watch = h.config.Stages.Begin(stages.LogQueue, now)
 	}
-	if !h.inbox.postOnBeat(p, p.sender, h.inFlight.requests.Load() == 1) {
+	if !h.inbox.postOnBeat(p, p.sender, now, h.beatLoad()) {
 		p.finish(nil, h.stopped())
 	}
 }
@@ -155,6 +156,7 @@ func (r *replica) propose() {
 	now := time.Now()
 	for i, p := range due {
 		p.watch.End(stages.LogQueue, now)
+		p.loggedAt = now
 		p.term, p.index, p.deadline = r.term, r.last+1+uint64(i), p.deadline.Add(p.grace)
 	}
 	r.noteStep()
@@ -236,9 +238,14 @@ func (r *replica) settle(entries []*raftpb.Entry, results []any) {
 	}
 }
 
+// proposedAfter returns the place of the first proposal beyond an entry.
+func (r *replica) proposedAfter(index uint64) int {
+	return sort.Search(len(r.proposed), func(i int) bool { return r.proposed[i].index > index })
+}
+
 // endStage times the proposals up to an entry. It stops at the first that an earlier call has reached, since the queue can be long.
 func (r *replica) endStage(stage stages.Stage, index uint64) {
-	after := sort.Search(len(r.proposed), func(i int) bool { return r.proposed[i].index > index })
+	after := r.proposedAfter(index)
 	if after == 0 || r.proposed[after-1].watch.HasEnded(stage) {
 		return
 	}

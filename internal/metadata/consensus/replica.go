@@ -324,6 +324,7 @@ func (r *replica) observe(ready *raft.Ready) {
 	if !raft.IsEmptyHardState(ready.HardState) {
 		r.term, r.commit = ready.GetTerm(), ready.GetCommit()
 		r.endStage(stages.LogNotaries, r.commit)
+		r.noteCommitted()
 	}
 	if r.role != role || r.term != term {
 		r.forgetPledges()
