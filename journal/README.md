@@ -71,6 +71,7 @@ This index has the main decisions that stand. The other entries are refinements,
 | All secrets are derived from one token, which changes with no stop. | [49](49-one-token.md), [433](433-rotating-secrets.md) |
 | One function holds every request to a key's limits, and fails closed. | [430](430-limited-keys.md) |
 | Shares and publications are records among the keys. | [431](431-shares-and-publications.md) |
+| The access log has what was decided, and never a URL. | [432](432-who-read-what.md) |
 | S3 is served on the node's own port, and a multipart upload is a transaction. | [51](51-s3-on-the-nodes-own-port.md), [52](52-multipart-uploads.md) |
 | Python keeps the same rule for doubt as Go, and only `close` publishes a file. | [64](64-python.md), [105](105-only-close-publishes.md), [339](339-fs-transaction-holds-files-back-for-a-branch.md) |
 | A mirror is made by a client of both clusters. | [275](275-mirrors.md) |

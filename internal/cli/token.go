@@ -54,6 +54,9 @@ func addSecurityFlags(command *cobra.Command, config *node.Config, token *trust.
 	// network, with data that may be lost.
 	insecure := flags.Bool("insecure", false, "run without a token on an address that is not loopback: whoever reaches the node may do anything")
 	flags.Var(valueFlag("URL", &config.PublicURL, parsePublicURL), "public-url", "the `URL` at which people outside reach the gateways, with which links and citations begin (default: the first gateway's address)")
+	// This records who read what. It is off because it costs CPU and about 200 bytes of disk for each request (journal 432). Turn it
+	// on where a licence or an embargo asks for such a record.
+	flags.StringVar(&config.AccessLog, "access-log", "", "a gateway adds a line of JSON to this `FILE` for each request (default: none)")
 	config.PublicRateBytes = defaultPublicRateBytes
 	flags.Var(valueFlag("size", &config.PublicRateBytes, parseSize), "public-rate", "the `SIZE` that a gateway sends each second to all who read published snapshots without a key; 0 for no limit (default 64MiB)")
 	return func() (err error) {

@@ -79,6 +79,7 @@ type running struct {
 	api, s3, console http.Handler
 	gateway          *gateway.Gateway
 	clusterMetrics   http.Handler
+	accessLog        *access.Log // nil unless one is kept
 }
 
 func newFront(newcomer *membership.Newcomer, config Config) *front {
@@ -135,6 +136,8 @@ func (f *front) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		f.init.ServeHTTP(w, r)
 	case path == recoverRootPath:
 		f.recoverRoot(w, r, running)
+	case path == trafficPath:
+		f.serveTraffic(w, r, running)
 	case path == "/v1/metrics":
 		f.serveClusterMetrics(w, r, running)
 	case strings.HasPrefix(path, "/v1/") || console.Serves(r):
@@ -184,11 +187,11 @@ func (f *front) enter(w http.ResponseWriter, r *http.Request, running *running, 
 	case err != nil:
 		refuse(w, r, err)
 	case byS3:
-		running.s3.ServeHTTP(w, r)
+		running.pass(w, r, "s3", running.s3)
 	case console.Serves(r):
-		running.console.ServeHTTP(w, r)
+		running.pass(w, r, "console", running.console)
 	default:
-		running.api.ServeHTTP(w, r)
+		running.pass(w, r, "api", running.api)
 	}
 }
 

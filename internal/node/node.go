@@ -247,6 +247,9 @@ func (n *node) live(ctx context.Context, front *front) error {
 	n.startRepair(running)
 	n.startKeeper(running)
 	if n.record.Gateway {
+		if err := n.openAccessLog(running); err != nil {
+			return err
+		}
 		door := gateway.New(gateway.Config{
 			Net: parts.Net, Maps: parts.Maps, Meta: parts.Meta, MemoryBytes: n.GatewayMemoryBytes, FixedCacheBytes: n.fixedCacheBytes(), SmallCluster: n.SmallCluster, Deposit: membership.Deposit,
 			LeaseLife: n.LeaseLife, TransactionLife: n.TransactionLife, Beat: n.Beat, Cores: int(n.record.Cores), QueueDelay: n.QueueDelay, Log: n.Log,

@@ -28,6 +28,8 @@ type Security struct {
 	// NextToken is set while the token is being changed. ReadTokens, if it is set, says what both are to be now.
 	NextToken  trust.Token
 	ReadTokens func() (token, next trust.Token, err error)
+	// AccessLog is the file to which a gateway adds a line for each request, if any.
+	AccessLog string
 	// PublicURL is where people outside reach the gateways. Links and citations begin with it.
 	PublicURL string
 	// PublicRateBytes is how much a gateway sends each second to all who read publications without a key. 0 means no limit.

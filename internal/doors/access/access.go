@@ -69,6 +69,9 @@ type Guard struct {
 	// remembered: whether the key and the secret still hold is looked up for each request. It goes by the header's SHA-256, so that the time
 	// which a look takes says nothing of a secret.
 	proved sync.Map
+	// traffic has the *trafficCounts of each namespace.
+	traffic sync.Map
+	logs    bool
 	// keyless stands for the header of a request that has none, and nobody is every caller of a guard that is open.
 	keyless provedHeader
 	nobody  holder
@@ -146,6 +149,7 @@ func (g *Guard) mendsRoot(key *clusterpb.Key) bool {
 }
 
 func counted(ctx context.Context, caller Caller) (Caller, error) {
+	caller.Note(ctx, "", "")
 	if count, given := ctx.Value(countKey{}).(func(string) error); given {
 		if err := count(caller.accessKey); err != nil {
 			return Caller{}, err

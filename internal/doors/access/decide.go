@@ -72,6 +72,9 @@ func (g *Guard) AllowsAnyone(need Need) bool {
 // Decide returns nil if the caller may have what it needs. A refusal is the same whether or not that exists.
 // A door asks before it takes a body, and again at the end of a long one.
 func (c Caller) Decide(ctx context.Context, need Need) error {
+	if c.guard.logs {
+		c.Note(ctx, need.Namespace, need.Ref, need.Path)
+	}
 	if err := c.guard.checkWord(ctx, c.accessKey); err != nil {
 		return err
 	}

@@ -56,8 +56,9 @@ func (c Caller) paced(namespace string) bool {
 	return c.holder != nil && c.Anonymous() && c.guard.pace.bytesPerSecond > 0 && !c.Sees(namespace)
 }
 
-// AwaitTurn comes before a request that has been let in is served.
+// AwaitTurn comes before a request that has been let in is served, and counts it.
 func (c Caller) AwaitTurn(ctx context.Context, namespace string) error {
+	c.Count(namespace, Traffic{Requests: 1})
 	if !c.paced(namespace) {
 		return nil
 	}
@@ -73,6 +74,7 @@ func (c Caller) AwaitTurn(ctx context.Context, namespace string) error {
 
 // Charge is for a reply that is in memory already, and so leaves at once. Later requests wait for it.
 func (c Caller) Charge(namespace string, bytes int) {
+	c.Count(namespace, Traffic{SentBytes: uint64(bytes)})
 	if c.paced(namespace) {
 		c.guard.pace.take(bytes, forEver)
 	}
@@ -80,6 +82,7 @@ func (c Caller) Charge(namespace string, bytes int) {
 
 // WritePaced sends a file's bytes as the caller's turns come.
 func (c Caller) WritePaced(ctx context.Context, namespace string, w io.Writer, data []byte) (written int, err error) {
+	defer func() { c.Count(namespace, Traffic{SentBytes: uint64(written)}) }()
 	if !c.paced(namespace) {
 		return w.Write(data)
 	}

@@ -36,6 +36,9 @@ func (c Caller) WriterIn(namespace string) Writer {
 	return w
 }
 
+// Count adds a write to its namespace's traffic.
+func (w Writer) Count(more Traffic) { w.caller.Count(w.namespace, more) }
+
 // Limited reports whether the caller may write only to some folders.
 func (w Writer) Limited() bool { return w.limits != nil }
 

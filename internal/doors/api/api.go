@@ -252,12 +252,14 @@ func (d *door) admitCommit(next endpoint) endpoint {
 }
 
 func (d *door) commit(ctx context.Context, caller access.Caller, r *varvepb.CommitRequest) (*varvepb.Outcome, error) {
-	writer := caller.WriterIn(r.Namespace)
+	writer, receivedBytes := caller.WriterIn(r.Namespace), 0
 	for _, change := range r.Changes {
 		if err := writer.MayChange(ctx, r.Transaction, change); err != nil {
 			return nil, err
 		}
+		receivedBytes += len(change.GetPut().GetContent())
 	}
+	writer.Count(access.Traffic{ReceivedBytes: uint64(receivedBytes)})
 	writer.Own(r.Options)
 	outcome, err := d.commitEvenIfFull(ctx, r)
 	return outcome, writer.Screen(err)

@@ -180,13 +180,15 @@ func (d *door) putFile(w http.ResponseWriter, r *http.Request, caller access.Cal
 	}
 	body := patient.Body(w, r)
 	body.Stalled = p.publish.Stalled
-	var content io.Reader = body
+	var received tally
+	content := io.TeeReader(body, &received)
 	if want := r.Header.Get(varvepb.HeaderSHA256); want != "" {
 		content = hashedBody{content, sha256.New(), want}
 	}
 	if err := p.Add(change, upload.Whole{Reader: content}); err != nil {
 		return err
 	}
+	p.receivedBytes = uint64(received)
 	outcome, err := d.commitIfAllowed(w, where, &p, options)
 	if err == nil {
 		writeMessage(w, wantsBinary(r), http.StatusOK, outcome)

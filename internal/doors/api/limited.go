@@ -73,6 +73,7 @@ func (d *door) list(ctx context.Context, c access.Caller, r *varvepb.ListRequest
 }
 
 func filesReader(ctx context.Context, c access.Caller, r *varvepb.ReadFilesRequest) error {
+	c.Note(ctx, r.Namespace, r.Ref, r.Paths...)
 	ref := r.Ref
 	if len(r.Versions) > 0 && !names.IsTransaction(ref) {
 		ref = "" // They may be any in the history.

@@ -75,11 +75,11 @@ func (p *parts) decode(data []byte) error {
 
 // fileParts reads one file out of a body. It reports the file's end only if the checksum matches.
 type fileParts struct {
-	body      *parts
-	path      string
-	leftBytes uint64
-	sum       uint32
-	skipped   *blockpb.Block
+	body                 *parts
+	path                 string
+	leftBytes, readBytes uint64
+	sum                  uint32
+	skipped              *blockpb.Block
 	// maySkip is the refusal for a block that is left out, or nil.
 	maySkip error
 }
@@ -116,6 +116,7 @@ func (f *fileParts) Read(buffer []byte) (int, error) {
 	}
 	n, err := f.body.Read(buffer[:min(uint64(len(buffer)), f.leftBytes)])
 	f.leftBytes -= uint64(n)
+	f.readBytes += uint64(n)
 	f.sum = crc32.Update(f.sum, crc32.MakeTable(crc32.Castagnoli), buffer[:n])
 	if err != nil {
 		return n, patient.ReadFailure(err)

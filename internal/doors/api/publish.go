@@ -169,6 +169,9 @@ func addChanges(p *write, body *parts) (*varvepb.CommitOptions, error) {
 			if err := p.Add(part.Change, content); err != nil {
 				return nil, err
 			}
+			if content != nil {
+				p.receivedBytes += body.file.readBytes
+			}
 		default:
 			return nil, errs.New(errs.Invalid, "the body has a part out of place; nothing was applied")
 		}

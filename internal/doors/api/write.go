@@ -15,6 +15,16 @@ type write struct {
 	writer      access.Writer
 	ctx         context.Context
 	transaction string
+	// receivedBytes are those of its files so far.
+	receivedBytes uint64
+}
+
+// tally counts the bytes of a file that comes as a plain body.
+type tally uint64
+
+func (t *tally) Write(data []byte) (int, error) {
+	*t += tally(len(data))
+	return len(data), nil
 }
 
 func (w *write) LookUp(idempotencyKey string) error {
@@ -29,6 +39,7 @@ func (w *write) Add(change *varvepb.Change, content upload.Content) error {
 }
 
 func (w *write) Commit(options *varvepb.CommitOptions) (*varvepb.Outcome, error) {
+	w.writer.Count(access.Traffic{Requests: 1, ReceivedBytes: w.receivedBytes})
 	w.writer.Own(options)
 	outcome, err := w.publish.Commit(options)
 	return outcome, w.writer.Screen(err)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
+	"github.com/tidewater-imaging/varve/internal/doors/access"
 	"github.com/tidewater-imaging/varve/internal/gateway/commit"
 	"github.com/tidewater-imaging/varve/internal/gateway/read"
 	"github.com/tidewater-imaging/varve/internal/metadata/route"
@@ -53,6 +54,9 @@ func (r *request) publish(transaction string, b *body, changes ...*pb.Change) (v
 		if err != nil {
 			return 0, err
 		}
+	}
+	if r.Header[headerCopySource] == nil {
+		r.writer.Count(access.Traffic{ReceivedBytes: uint64(size)})
 	}
 	// The key may have been revoked while the body came, or have lost the source of a copy.
 	if err := cmp.Or(r.writer.MayCommit(r.ctx), route.Permitted(r.ctx)); err != nil {

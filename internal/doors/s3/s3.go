@@ -188,8 +188,8 @@ func (r *request) authorize(op *operation) error {
 	if err := allowed(); err != nil {
 		return err
 	}
-	if op.right == access.Read {
-		return r.caller.AwaitTurn(ctx, r.namespace)
+	if err := r.caller.AwaitTurn(ctx, r.namespace); err != nil || op.right == access.Read {
+		return err
 	}
 	r.writer, r.mayFence = r.caller.WriterIn(r.namespace), op.publishes()
 	if r.ref == "" || names.IsTransaction(r.ref) {
