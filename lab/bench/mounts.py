@@ -16,8 +16,8 @@ from pathlib import Path
 import varve
 
 SMALL_FILES, SMALL_BYTES, LARGE_BYTES, READ_BYTES = 20_000, 8000, 1 << 30, 1 << 20
-#: Small files are read for so long, or until each has been.
-SECONDS, ROUNDS = 5, 3
+#: A mount is read for so long, or to the end.
+SECONDS, ROUNDS = 3, 3
 
 
 @contextmanager
@@ -31,6 +31,7 @@ def mounted(command: list[str], parent: str, cache_flag: str) -> Iterator[Path]:
                     time.sleep(0.05)
                 yield folder
             finally:
+                subprocess.run(["fusermount3", "-u", "-z", folder], check=False)
                 server.terminate()
 
 
@@ -52,7 +53,9 @@ def streaming(folder: Path, data: bytes) -> float:
         for start in range(0, len(data), READ_BYTES):
             part = file.read(READ_BYTES)
             assert len(part) == READ_BYTES and data.startswith(part, start)
-    return len(data) / 1e6 / (time.perf_counter() - began)
+            if time.perf_counter() - began > SECONDS:
+                break
+    return (start + READ_BYTES) / 1e6 / (time.perf_counter() - began)
 
 
 def main(program: str, rclone: str, parent: str) -> None:

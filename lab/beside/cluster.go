@@ -84,7 +84,7 @@ func (c *cluster) startVarve(ctx context.Context) error {
 	for node, address := range all {
 		name := fmt.Sprint("n", node)
 		err := c.startNode(ctx, nil, "serve", "--dir", filepath.Join(c.dir, name), "--listen", address, "--name", name,
-			"--zone", fmt.Sprint("z", node%4), "--join", strings.Join(all[:3], ","), "--token-file", token)
+			"--zone", fmt.Sprint("z", node%4), "--join", strings.Join(all[:3], ","), "--token-file", token, "--tls-host", hubHost)
 		if err != nil {
 			return err
 		}

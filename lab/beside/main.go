@@ -36,7 +36,7 @@ func parseOptions() options {
 	flag.StringVar(&o.only, "only", "", "time only the rows whose names hold this")
 	flag.IntVar(&o.rounds, "rounds", 3, "runs of each system")
 	flag.DurationVar(&o.span, "span", 2*time.Second, "the length of a row that is timed by the clock")
-	flag.DurationVar(&o.roundTrip, "round-trip", 0, "added between the client and the nodes")
+	flag.DurationVar(&o.roundTrip, "round-trip", 0, "added between a command and Varve")
 	flag.StringVar(&o.data, "data", "/dev/shm", "the folder under which the nodes keep their data")
 	flag.Parse()
 	o.command = flag.Args()
@@ -60,7 +60,7 @@ func main() {
 }
 
 func compare(ctx context.Context, o options) error {
-	lan, err := newNetwork(ctx, varveNodes, o.roundTrip)
+	lan, err := newNetwork(ctx, varveNodes)
 	if err != nil {
 		return err
 	}
@@ -98,6 +98,13 @@ func runOnce(ctx context.Context, o options, lan *network, system, suite string,
 	}
 	if len(o.command) == 0 {
 		return t.run(suite)
+	}
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	if o.roundTrip > 0 {
+		if err := c.moveAway(ctx, o.roundTrip); err != nil {
+			return err
+		}
 	}
 	command := exec.CommandContext(ctx, o.command[0], o.command[1:]...)
 	command.Env, command.Stdout, command.Stderr = append(os.Environ(), "VARVE_CONFIG="+c.configFile()), os.Stdout, os.Stderr

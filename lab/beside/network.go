@@ -10,7 +10,6 @@ import (
 	"strconv"
 	"strings"
 	"syscall"
-	"time"
 )
 
 const (
@@ -18,6 +17,7 @@ const (
 	isolatedVariable = "VARVE_BESIDE_ISOLATED"
 	// packetBytes is about loopback's, so that the links cost both systems little.
 	packetBytes = 65000
+	hubHost     = "10.94.0.1"
 )
 
 func isolated() bool { return os.Getenv(isolatedVariable) != "" }
@@ -38,9 +38,9 @@ type network struct {
 
 func hostOf(node int) string { return fmt.Sprint("10.94.0.", node+10) }
 
-func newNetwork(ctx context.Context, nodes int, roundTrip time.Duration) (*network, error) {
+func newNetwork(ctx context.Context, nodes int) (*network, error) {
 	lan := &network{}
-	steps := []string{"ip link set lo up", "ip link add hub type bridge", "ip addr add 10.94.0.1/24 dev hub", "ip link set hub up"}
+	steps := []string{"ip link set lo up", "ip link add hub type bridge", "ip addr add " + hubHost + "/24 dev hub", "ip link set hub up"}
 	for node := range nodes {
 		holder := exec.CommandContext(ctx, "sleep", "infinity")
 		holder.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNET, Pdeathsig: syscall.SIGKILL}
@@ -54,10 +54,6 @@ func newNetwork(ctx context.Context, nodes int, roundTrip time.Duration) (*netwo
 			fmt.Sprintf("ip link set node%d master hub up", node),
 			fmt.Sprintf("%s ip addr add %s/24 dev eth0", inside, hostOf(node)),
 			inside+" ip link set eth0 up", inside+" ip link set lo up")
-	}
-	if roundTrip > 0 {
-		// What the bridge only passes on, from node to node, does not go through its own queue.
-		steps = append(steps, fmt.Sprintf("tc qdisc add dev hub root netem delay %dus limit 100000", roundTrip.Microseconds()))
 	}
 	for _, step := range steps {
 		if _, err := run(ctx, strings.Fields(step)...); err != nil {

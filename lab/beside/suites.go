@@ -79,9 +79,13 @@ func (t *trial) small() {
 		streams, most int
 	}{{"4 KiB", 4 * kib, 4, 100_000}, {"4 KiB", 4 * kib, 64, 100_000}, {"1 MiB", mib, 32, 3000}} {
 		all := t.objects(row.most, row.size)
-		stored := t.counted("put "+row.name, row.size, row.streams, len(all), t.withinSpan(t.putWhole(all)))
-		// Each stream may have left one out at the end. The others are read once each, so that no cache answers.
-		all = all[:max(0, stored-row.streams)]
+		stored := make([]bool, len(all))
+		t.counted("put "+row.name, row.size, row.streams, len(all), t.withinSpan(func(i int) error {
+			stored[i] = true
+			return t.door.put(t.ctx, all[i])
+		}))
+		// Each is read once, so that no cache answers.
+		all = chosen(all, stored)
 		t.counted("get "+row.name, row.size, row.streams, len(all), t.getWhole(all))
 	}
 	tiles := t.objects(8, 64*mib)
@@ -89,6 +93,15 @@ func (t *trial) small() {
 	for _, streams := range []int{4, 32} {
 		t.clocked("range of 64 KiB", 64*kib, streams, t.getRange(tiles, 64*kib))
 	}
+}
+
+func chosen(all []object, which []bool) (some []object) {
+	for i, o := range all {
+		if which[i] {
+			some = append(some, o)
+		}
+	}
+	return some
 }
 
 // copies has one source that came in parts, and one that came in one request.

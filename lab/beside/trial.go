@@ -53,10 +53,10 @@ func (t *trial) untimed(count, streams int, do func(int) error) {
 // errTimeUp ends a row that goes by the clock.
 var errTimeUp = errors.New("the time is up")
 
-// counted times so many operations, of so many bytes each, and returns how many were done. Later rows may need them, so it leaves none out.
-func (t *trial) counted(name string, bytes int64, streams, count int, do func(int) error) int {
+// counted times so many operations, of so many bytes each. Later rows may need them, so it leaves none out.
+func (t *trial) counted(name string, bytes int64, streams, count int, do func(int) error) {
 	if t.err != nil {
-		return 0
+		return
 	}
 	var done atomic.Int64
 	cpu, began := t.cluster.cpuSeconds(), time.Now()
@@ -75,7 +75,6 @@ func (t *trial) counted(name string, bytes int64, streams, count int, do func(in
 		t.results.add(name, t.cluster.label, m)
 		fmt.Fprintf(os.Stderr, "%s, %s: %s %s, CPU %s\n", t.cluster.label, name, figure(m.rate()), m.unit(), figure(m.cost()))
 	}
-	return int(done.Load())
 }
 
 // clocked times as many operations as fit into the span.

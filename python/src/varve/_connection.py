@@ -77,7 +77,7 @@ class Connection:
         return True
 
     def reply(self) -> http.client.HTTPResponse:
-        response = http.client.HTTPResponse(cast(socket.socket, self._replies))
+        response = _Response(cast(socket.socket, self._replies))
         response.begin()
         return response
 
@@ -107,6 +107,28 @@ class Connection:
                 return bool(probe._socket.recv(1))
         except OSError:
             return False
+
+
+class _Response(http.client.HTTPResponse):
+    """The library reads headers as it would an e-mail's, which is half of a small request's cost. So this reads the usual head
+    itself: one that has come whole, gives a length, and repeats no name. Any other is left to the library."""
+
+    _plain: dict[str, str] | None = None
+
+    def begin(self) -> None:
+        head, whole, _ = self.fp.peek().partition(b"\r\n\r\n")
+        first, *lines = head.decode("latin-1").split("\r\n")
+        headers = {name.lower(): value.strip() for name, _, value in (line.partition(": ") for line in lines)}
+        length = headers.get("content-length", "")
+        plain = whole and first.startswith(("HTTP/1.1 200 ", "HTTP/1.1 206 ")) and len(headers) == len(lines)
+        if not (plain and length.isdecimal()) or "transfer-encoding" in headers or "connection" in headers:
+            return super().begin()
+        self.fp.read(len(head) + len(whole))
+        self._plain, self.status, self.reason, self.length = headers, int(first[9:12]), first[13:], int(length)
+        self.chunked = self.will_close = False
+
+    def getheader(self, name: str, default: Any = None) -> Any:
+        return super().getheader(name, default) if self._plain is None else self._plain.get(name.lower(), default)
 
 
 class _Incoming(io.RawIOBase):

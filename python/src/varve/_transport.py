@@ -150,7 +150,8 @@ class Exchange:
 
     def read_all(self, response: HTTPResponse, content_type: str) -> bytes:
         # If only the connection's end marks the body's, a part would pass for the whole.
-        if response.headers.get_content_type() != content_type or response.length is None and not response.chunked:
+        given = response.getheader("Content-Type", "").partition(";")[0].strip().lower()
+        if given != content_type or response.length is None and not response.chunked:
             raise self._foreign(response)
         with self.guard():
             return response.read()
