@@ -77,11 +77,7 @@ func (c *Client) log(ctx context.Context, of Address, options LogOptions) iter.S
 				return
 			}
 			for _, e := range out.Entries {
-				entry := LogEntry{
-					Version: e.Version, Time: decodeTime(e.UnixMs), Author: e.Author, Committer: e.Committer, Message: e.Message,
-					Changes: e.Changes, Action: e.Action, Expired: e.Expired,
-				}
-				if yielded++; !yield(entry, nil) || yielded == options.Limit {
+				if yielded++; !yield(decodeEntry(e), nil) || yielded == options.Limit {
 					return
 				}
 			}
@@ -89,6 +85,13 @@ func (c *Client) log(ctx context.Context, of Address, options LogOptions) iter.S
 				return
 			}
 		}
+	}
+}
+
+func decodeEntry(e *varvepb.LogEntry) LogEntry {
+	return LogEntry{
+		Version: e.GetVersion(), Time: decodeTime(e.GetUnixMs()), Author: e.GetAuthor(), Committer: e.GetCommitter(), Message: e.GetMessage(),
+		Changes: e.GetChanges(), Action: e.GetAction(), Expired: e.GetExpired(),
 	}
 }
 

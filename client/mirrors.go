@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"strconv"
+	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
@@ -15,13 +16,42 @@ type Mirror struct {
 	// Source is for people.
 	Source   string `json:"source"`
 	SourceID uint64 `json:"source_id,string"`
+	// Following is set once a program has begun to keep it level with its source.
+	Following *Following `json:"following,omitempty"`
+}
+
+// Following is how a mirror stands to its source.
+type Following struct {
+	// LevelAt is the last moment of which it has all that the source had. It is zero before the first.
+	LevelAt time.Time `json:"level_at,omitzero"`
+	// ContactAt is when the program last gave a sign of life, and SourceHead the newest version that it had then seen at the source.
+	ContactAt  time.Time `json:"contact_at"`
+	SourceHead uint64    `json:"source_head"`
+	// Trouble is why its last round failed, and Stopped says that the program has ended for that.
+	Trouble string `json:"trouble,omitempty"`
+	Stopped bool   `json:"stopped"`
+	// Lacking names the first few of the source's snapshots and branches that could not be brought.
+	Lacking []string `json:"lacking,omitempty"`
+}
+
+// MirrorLag says how long ago a mirror last had all that its source had.
+type MirrorLag struct {
+	Name    string `json:"name"`
+	Seconds uint64 `json:"lag_seconds"`
 }
 
 func decodeMirror(m *varvepb.Mirror) *Mirror {
 	if m == nil {
 		return nil
 	}
-	return &Mirror{Source: m.Source, SourceID: m.SourceId}
+	mirror := &Mirror{Source: m.Source, SourceID: m.SourceId}
+	if f := m.Following; f != nil {
+		mirror.Following = &Following{
+			LevelAt: decodeTime(f.LevelUnixMs), ContactAt: decodeTime(f.ContactUnixMs), SourceHead: f.Contact.GetSourceHead(),
+			Trouble: f.Contact.GetTrouble(), Stopped: f.Contact.GetStopped(), Lacking: f.Round.GetLacking(),
+		}
+	}
+	return mirror
 }
 
 // ListMirrors describes the namespaces that are mirrors, and not yet finished.

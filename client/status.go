@@ -33,6 +33,8 @@ type Status struct {
 	FreeBytes   uint64         `json:"free_bytes"`
 	Repair      RepairProgress `json:"repair"`
 	Backlog     Backlog        `json:"backlog"`
+	// Mirrors are those that follow a source.
+	Mirrors []MirrorLag `json:"mirrors"`
 	// The rates are of the last few seconds. Refusals are by reason.
 	RequestsPerSecond float64            `json:"requests_per_second"`
 	Hot               []HotNamespace     `json:"hot"`
@@ -151,6 +153,7 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 		OpenTransactions: convertAll(out.OpenTransactions, func(o *varvepb.OpenTransactions) OpenTransactions {
 			return OpenTransactions{o.Namespace, o.AccessKey, int(o.Count), o.StagedBytes}
 		}),
+		Mirrors: convertAll(out.Mirrors, func(m *varvepb.MirrorLag) MirrorLag { return MirrorLag{m.Name, m.Seconds} }),
 		Homes: convertAll(out.Homes, func(h *varvepb.Home) Home {
 			return Home{orEmpty(h.Nodes), orEmpty(h.Gateways), int(h.Namespaces), h.Hot, h.Cells}
 		}),

@@ -42,6 +42,8 @@ type BeginOptions struct {
 	ReadOnly bool
 	Ref      string
 	Author   string
+	// HoldsLater has a read-only one keep all later versions from expiring too.
+	HoldsLater bool
 	// Branch makes it a branch: a transaction with this name for its ref, which does not expire, and begins at any
 	// retained Ref. It takes neither TTL nor Bytes. To commit it is to merge it, and to abort it is to delete it.
 	Branch string
@@ -93,7 +95,7 @@ func (c *Client) Begin(ctx context.Context, namespace string, options BeginOptio
 		begun = out // Settle answers into the same.
 		return c.call(ctx, gateway, "BeginTransaction", &varvepb.BeginTransactionRequest{
 			Namespace: namespace, TtlMs: encodeMs(options.TTL), RequestId: id, ReadOnly: options.ReadOnly, Ref: options.Ref, Author: options.Author,
-			Bytes: options.Bytes, Branch: options.Branch, IdempotencyKey: options.Key,
+			Bytes: options.Bytes, Branch: options.Branch, IdempotencyKey: options.Key, HoldsLater: options.HoldsLater,
 		}, out)
 	}
 	outcome, err := w.run(ctx)

@@ -7,7 +7,8 @@ Found by: a reading (by a model) of [entry 275](275-mirrors.md).
 **Cause.** The root reserves a mirror's era before the finish, and took that for the finish.
 
 **Fix.** From level 2 on, the deletion says whether the sealed log is still a mirror's. `DeleteNamespace.unfinished` covers a finish that is refused or never sent, and replaces nothing.
-The name is still kept if the mirror has been recovered, which may have undone a finish, or if its replicas end the removal for a gateway that died.
+A replica that ends the removal for a gateway that died says the same.
+The name is still kept if the mirror has been recovered and a finish was tried. The recovery may have undone that finish, and lost versions that it gave, so this is right, and the manual says so.
 
 **Cost.** None.
 

@@ -101,7 +101,7 @@ func (a *app) rootCommand() *cobra.Command {
 
 	addGroup(root, "Files:", a.putCommand(), a.syncCommand(), a.getCommand(), a.catCommand(), a.lsCommand(), a.statCommand(), a.duCommand(),
 		a.rmCommand(), a.cpCommand(), a.mvCommand(), a.verifyCommand(), a.mountCommand())
-	addGroup(root, "Versions:", a.logCommand(), a.diffCommand(), a.rollbackCommand(), a.revertCommand(), a.txnCommand(), a.branchCommand(), a.snapshotCommand())
+	addGroup(root, "Versions:", a.logCommand(), a.watchCommand(), a.diffCommand(), a.rollbackCommand(), a.revertCommand(), a.txnCommand(), a.branchCommand(), a.snapshotCommand())
 	addGroup(root, "Namespaces:", a.nsCommand(), a.mirrorCommand(), a.auditCommand(), a.lostCommand())
 	addGroup(root, "Access:", a.keyCommand(), a.shareCommand(), a.publicCommand(), a.tokenCommand(), a.configCommand())
 	addGroup(root, "Clusters:", a.devCommand(), a.serveCommand(), a.initCommand(), a.statusCommand(), a.nodeCommand(), a.rootGroupCommand(), a.upgradeCommand(), a.versionCommand())

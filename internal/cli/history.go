@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"fmt"
 
 	"github.com/spf13/cobra"
 
@@ -45,13 +46,17 @@ func readLog(ctx context.Context, c *client.Client, of client.Address, options c
 
 func describeLog(p page, entries []client.LogEntry) {
 	for _, e := range entries {
-		message := printable(e.Message)
-		if e.Expired {
-			message = "(this version has expired)"
-		}
-		p.line("v%d\t%s\t%s\t%s\t%s\t%s", e.Version, formatTime(e.Time), cmp.Or(e.Committer, "-"), cmp.Or(printable(e.Author), "-"),
-			cmp.Or(e.Action, count(e.Changes, "change")), message)
+		p.line("%s", logLine(e))
 	}
+}
+
+func logLine(e client.LogEntry) string {
+	message := printable(e.Message)
+	if e.Expired {
+		message = "(this version has expired)"
+	}
+	return fmt.Sprintf("v%d\t%s\t%s\t%s\t%s\t%s", e.Version, formatTime(e.Time), cmp.Or(e.Committer, "-"), cmp.Or(printable(e.Author), "-"),
+		cmp.Or(e.Action, count(e.Changes, "change")), message)
 }
 
 func (a *app) diffCommand() *cobra.Command {

@@ -13,8 +13,9 @@ import (
 )
 
 func (a *app) mirrorCommand() *cobra.Command {
-	return parent("mirror", "Bring a namespace from another cluster, with its history",
+	return parent("mirror", "Bring a namespace from another cluster, with its history, and keep it level",
 		a.mirrorCreateCommand(),
+		a.mirrorPromoteCommand(),
 		a.reading("ls", "List the mirrors that are not finished", 0, a.listMirrors),
 		a.addYes(a.writing("rm NS", "Delete a mirror that is not finished, with all that it has brought", 1, inNamespace(a.removeMirror))),
 	)
@@ -24,21 +25,21 @@ func (a *app) mirrorCreateCommand() *cobra.Command {
 	var options mirror.Options
 	var from string
 	var once bool
-	command := a.writing("create NS --from CONFIG --once", "Bring a namespace with its versions, snapshots and branches; repeat it to go on after a fault", 1,
+	command := a.writing("create NS --from CONFIG [--once]", "Bring a namespace with its versions, snapshots and branches, and follow it; repeat it to go on", 1,
 		inNamespace(func(ctx context.Context, c *client.Client, args []string) (err error) {
-			if from == "" || !once {
-				return invalid("give --from CONFIG and --once: a mirror cannot go on following its source")
+			if from == "" {
+				return invalid("give --from CONFIG, the config of the cluster that has the source")
 			}
 			options.To, options.Name = c, args[0]
 			options.Source, err = parseNamespace(cmp.Or(options.Source, args[0]))
 			if err != nil {
 				return err
 			}
-			return a.createMirror(ctx, from, options)
+			return a.createMirror(ctx, from, once, options)
 		}))
 	flags, create := command.Flags(), &options.Create
 	flags.StringVar(&from, "from", "", "`CONFIG` file of the other cluster, with an access key that may read")
-	flags.BoolVar(&once, "once", false, "end when it is level with the source, and leave it writable")
+	flags.BoolVar(&once, "once", false, "end when it is level with the source, and leave it writable (default: follow it until it is promoted)")
 	flags.StringVar(&options.Source, "source", "", "the `NAME` that it has there, if that is another")
 	flags.BoolVar(&options.Force, "force", false, "make it even though only chance keeps its version numbers from another mirror's, or its source is an unfinished mirror")
 	flags.StringVar(&create.Protection, "protection", "", "auto, replicated or erasure (default: as at the source)")
@@ -51,7 +52,7 @@ func (a *app) mirrorCreateCommand() *cobra.Command {
 	return command
 }
 
-func (a *app) createMirror(ctx context.Context, from string, options mirror.Options) error {
+func (a *app) createMirror(ctx context.Context, from string, once bool, options mirror.Options) error {
 	// The environment's key is for this cluster, and must not be sent to the other.
 	config, err := unlessStopped(ctx, func() (client.Config, error) { return client.LoadConfig(from) })
 	if err != nil {
@@ -63,16 +64,24 @@ func (a *app) createMirror(ctx context.Context, from string, options mirror.Opti
 		return err
 	}
 	defer options.From.Close()
-	progress := a.startProgress("mirroring")
-	options.Where, options.Sent = config.Endpoints[0], func(bytes int64) { progress.done.Add(bytes) }
+	options.Where = config.Endpoints[0]
 	options.Begun = func() {
 		a.resumable = "What has been brought stays. Repeat the command, and it goes on where it stopped."
 	}
+	if !once {
+		return a.follow(ctx, options)
+	}
+	progress := a.startProgress("mirroring")
+	options.Sent = func(bytes int64) { progress.done.Add(bytes) }
 	report, err := mirror.Once(ctx, options)
 	progress.finish()
 	if err != nil {
 		return err
 	}
+	return a.printMirrorReport(report)
+}
+
+func (a *app) printMirrorReport(report mirror.Report) error {
 	return a.print(report, func(p page) {
 		p.line("%s%s has the source's versions up to %d, and takes writes", client.Scheme, report.Name, report.Head)
 		p.line("snapshots: %d, branches: %d, sent: %s", report.Snapshots, report.Branches, formatBytes(report.SentBytes))
@@ -88,9 +97,9 @@ func (a *app) listMirrors(ctx context.Context, c *client.Client, _ []string) err
 		return err
 	}
 	return a.print(mirrors, func(p page) {
-		p.line("NAME\tHEAD\tSTORED\tSOURCE")
+		p.line("NAME\tHEAD\tSTORED\tSOURCE\tSTATE")
 		for _, ns := range mirrors {
-			p.line("%s\t%d\t%s\t%s", ns.Name, ns.Head, formatBytes(ns.StoredBytes), printable(ns.Mirror.Source))
+			p.line("%s\t%d\t%s\t%s\t%s", ns.Name, ns.Head, formatBytes(ns.StoredBytes), printable(ns.Mirror.Source), describeFollowing(ns.Mirror.Following))
 		}
 	})
 }

@@ -24,7 +24,7 @@ func TestTheManualsMirrorIsCitedAsItsSourceIs(t *testing.T) {
 	s := shell{t, cluster.Endpoints()[0], cluster.ConfigFile(), cluster.Client()}
 	s.want(0, "key", "create", "owner", "--admin-of", "tiles", "--write-config", owner)
 	shell{t, s.endpoint, owner, nil}.want(7, "mirror", "create", "tiles", "--from", from, "--once")
-	s.want(2, "mirror", "create", "tiles", "--from", from)
+	s.want(2, "mirror", "create", "tiles")
 
 	// The source's key fails once the mirror has been made.
 	fleeting := filepath.Join(dir, "fleeting.json")

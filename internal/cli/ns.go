@@ -223,7 +223,7 @@ func describeNamespace(p page, ns client.Namespace) {
 	p.line("name\t%s", ns.Name)
 	p.line("head\tversion %d: %s", ns.Head, count(ns.Files, "file"))
 	if ns.Mirror != nil {
-		p.line("mirror\tof %s; it takes no writes until it is finished", printable(ns.Mirror.Source))
+		p.line("mirror\tof %s; it takes no writes until it is promoted; %s", printable(ns.Mirror.Source), describeFollowing(ns.Mirror.Following))
 	}
 	p.line("replicas\t%s (led by %s)", strings.Join(ns.Replicas, " "), ns.Leader)
 	p.line("protection\t%s", formatProtection(ns.Settings))

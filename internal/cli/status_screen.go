@@ -56,6 +56,10 @@ func drawStatus(status client.Status, width int) string {
 	s.line("repair", "%s degraded, %d lost; %s", count(status.PacksDegraded, "pack"), status.PacksLost, describeRepair(status.Repair))
 	s.line("upkeep", "%s", describeBacklog(status.Backlog))
 	s.line("backup", "%s", describeBackup(status))
+	if len(status.Mirrors) > 0 {
+		slowestFirst := slices.SortedStableFunc(slices.Values(status.Mirrors), func(a, b client.MirrorLag) int { return cmp.Compare(b.Seconds, a.Seconds) })
+		s.line("mirrors", "%s", listed(slowestFirst, func(m client.MirrorLag) string { return m.Name + " " + roughly(m.Seconds) + " behind" }))
+	}
 	s.line("load", "%.0f requests/s%s", status.RequestsPerSecond,
 		prefixed("; hottest: ", listed(status.Hot, func(h client.HotNamespace) string { return fmt.Sprintf("%s %.0f", h.Name, h.RequestsPerSecond) })))
 	if len(status.OpenTransactions) > 0 {

@@ -3,6 +3,7 @@
 //   - commit takes every write to its namespace's log. To follow a publish, read commit/pipeline.go.
 //   - upload turns a publish's bytes into packs on the stores.
 //   - read finds files and sends their bytes, and lists.
+//   - watch tells clients of new versions.
 //   - heal mends lost files that came in parts, from uploads of their content.
 //   - bind finds the namespace and the version that a request means, and asks that namespace.
 //   - admit has the queues and the memory that requests share.
@@ -27,6 +28,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/gateway/heal"
 	"github.com/tidewater-imaging/varve/internal/gateway/read"
 	"github.com/tidewater-imaging/varve/internal/gateway/upload"
+	"github.com/tidewater-imaging/varve/internal/gateway/watch"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
@@ -84,6 +86,7 @@ type Gateway struct {
 	maps         *cluster.Cache
 	meta         *route.Client
 	meter        *meter
+	watchers     *watch.Watchers
 	stopMeter    context.CancelFunc
 	smallCluster int
 	deposit      func(context.Context, *transport.Net, *cluster.Map) error
@@ -109,6 +112,7 @@ func New(c Config) *Gateway {
 	})
 	ctx, stop := context.WithCancel(context.Background())
 	g.stopMeter, g.Commits.OnWritten = stop, heal.New(ctx, g.Commits, g.Reads, c.Log).Offer
+	g.watchers = watch.New(ctx, g.Reads.SharedNews, g.Reads.News)
 	go g.meter.run(ctx, g.reportLoad)
 	return g
 }

@@ -30,7 +30,7 @@ func layers() [][]string {
 		{"internal/doors/api", "internal/doors/console", "internal/doors/s3"},
 		{"internal/doors/access", "internal/doors/lean", "internal/doors/patient"},
 		{"internal/gateway", "internal/fleet/admin", "internal/fleet/salvage", "internal/upkeep/collect", "internal/upkeep/repair"},
-		{"internal/gateway/heal"},
+		{"internal/gateway/heal", "internal/gateway/watch"},
 		{"internal/gateway/commit", "internal/gateway/read"},
 		{"internal/gateway/upload", "internal/gateway/bind"},
 		{"internal/gateway/admit"},

@@ -48,6 +48,8 @@ type shipper struct {
 	parcels *semaphore.Weighted
 	// branchHolder holds all of a branch's blocks until the mirror is finished, since a branch is begun anew after a fault.
 	branchHolder func() (string, error)
+	// begunHolder is that transaction, once there is one.
+	begunHolder string
 
 	// replaced, if set, collects a branch's files that were written again before their bytes were read. Otherwise those are errors.
 	replaced *sync.Map
@@ -59,9 +61,18 @@ type shipper struct {
 }
 
 func newShipper(ctx context.Context, j *job, branch string) *shipper {
-	return &shipper{
-		job: j, branch: branch, parcels: semaphore.NewWeighted(parcelsAtOnce), planned: map[string]bool{},
-		branchHolder: sync.OnceValues(func() (string, error) { return j.begin(ctx) }),
+	sh := &shipper{job: j, branch: branch, parcels: semaphore.NewWeighted(parcelsAtOnce), planned: map[string]bool{}}
+	sh.branchHolder = sync.OnceValues(func() (_ string, err error) {
+		sh.begunHolder, err = j.begin(ctx)
+		return sh.begunHolder, err
+	})
+	return sh
+}
+
+// releaseBranch is for a mirror that follows, whose finish may be years away. All must have been sent and imported.
+func (sh *shipper) releaseBranch(ctx context.Context) {
+	if sh.begunHolder != "" {
+		_ = sh.To.Transaction(sh.Name, sh.begunHolder).Abort(sh.mirror.bind(ctx)) // Otherwise a later round ends it.
 	}
 }
 

@@ -75,7 +75,11 @@ func (t *transfer) followWrites(ctx context.Context, branch *pb.Transaction) (as
 	if err != nil {
 		return 0, err
 	}
-	var since uint64
+	return t.followSince(ctx, branch, 0)
+}
+
+// followSince is followWrites for a branch of which the mirror has all up to a moment.
+func (t *transfer) followSince(ctx context.Context, branch *pb.Transaction, since uint64) (asOf uint64, _ error) {
 	for range maxBranchPasses {
 		var first *pb.FeedResponse
 		var steady bool
@@ -90,6 +94,9 @@ func (t *transfer) followWrites(ctx context.Context, branch *pb.Transaction) (as
 			return 0, err
 		} else if steady && !t.leftOut {
 			sums := &pb.ImportPart{Transaction: branch.Ref, BranchId: t.branchID, BranchSums: first.BranchSums}
+			if t.following {
+				sums.AsOf = first.AsOf
+			}
 			if _, err := t.apply(ctx, &pb.ImportRequest{Step: &pb.ImportRequest_Part{Part: sums}}); err != nil {
 				return 0, err
 			}
@@ -119,6 +126,14 @@ func (s *site) followBranch(ctx context.Context, branch *pb.Transaction, since u
 			return first, steady, err
 		}
 	}
+}
+
+func (s *site) isWrittenSince(ctx context.Context, branch *pb.Transaction, since uint64) (written bool, _ error) {
+	_, _, err := s.followBranch(ctx, branch, since, nil, func(part *pb.FeedVersion) error {
+		written = written || len(part.Changes) > 0
+		return nil
+	})
+	return written, err
 }
 
 // readTwice is for a source that is an unfinished mirror. If both readings agree, the branch was like that between them.
@@ -160,10 +175,19 @@ func (j *job) bringEnded(ctx context.Context) error {
 		anyName := &pb.EndedBranch{Name: names.AnyBranch, Role: pb.EndedBranch_PREVIOUS, RestMs: math.MaxUint64}
 		return j.importEnded(ctx, &pb.EndedBranches{Listed: []*pb.EndedBranch{anyName}})
 	}
+	return j.source.eachEnded(ctx, func(page *pb.EndedBranches) error { return j.importEnded(ctx, page) })
+}
+
+// eachEnded visits the pages that list any.
+func (s *site) eachEnded(ctx context.Context, visit func(*pb.EndedBranches) error) error {
+	const afterTransactions = names.TransactionPrefix + "~"
 	for from, more := "", true; more; more = from != "" {
-		page, err := j.source.listEnded(ctx, from)
+		if names.IsTransaction(from) { // A day's transactions lie among the branches' names, and may be millions.
+			from = afterTransactions
+		}
+		page, err := s.listEnded(ctx, from)
 		if len(page.GetListed()) > 0 {
-			err = j.importEnded(ctx, page)
+			err = visit(page)
 		}
 		if err != nil {
 			return err

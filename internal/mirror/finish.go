@@ -20,6 +20,7 @@ type ending struct {
 	// differing names a branch that must come again. Once the two have been compared, later writes are no more reason for that.
 	differing string
 	compared  bool
+	finish    func(context.Context, *pb.ImportFinish) error
 }
 
 // run follows a catchUp.
@@ -67,8 +68,7 @@ func (e *ending) attempt(ctx context.Context) (Report, error) {
 	if err != nil {
 		return Report{}, err
 	}
-	_, err = e.apply(ctx, &pb.ImportRequest{Step: &pb.ImportRequest_Finish{Finish: finish}})
-	return report, err
+	return report, e.finish(ctx, finish)
 }
 
 func (e *ending) checkWitness(ctx context.Context) error {
@@ -111,7 +111,7 @@ func (e *ending) bringRest(ctx context.Context) (*pb.ImportFinish, error) {
 	if err != nil {
 		return nil, err
 	}
-	finish := &pb.ImportFinish{Head: mirror.Head, Settings: limitsOf(source.Settings), Witness: e.witness}
+	finish := &pb.ImportFinish{Head: mirror.Head, Settings: e.limitsOf(source.Settings), Witness: e.witness}
 	finish.BranchIds, err = e.bringBranches(ctx, named.branches, mirror.Head)
 	if err != nil {
 		return nil, err
@@ -130,11 +130,15 @@ func (e *ending) bringBranches(ctx context.Context, open []*pb.Transaction, head
 	for _, branch := range present { // Another run may have begun one anew.
 		if b := earlier[keyOf(branch)]; b != nil && b.id == branch.GetBranchId() && hasBranch(open, branch) {
 			e.brought[keyOf(branch)] = b
+		} else if e.isFollowed(branch) && hasBranch(open, branch) {
+			e.brought[keyOf(branch)] = &broughtBranch{id: branch.GetBranchId(), asOf: branch.BroughtAsOf}
 		}
 	}
 	for _, branch := range open {
 		key := keyOf(branch)
-		if e.brought[key] == nil && branch.Base <= head {
+		if e.brought[key] == nil && e.hasLetExpire(ctx, branch.Base, head) {
+			e.owed = slices.DeleteFunc(e.owed, func(b *pb.Transaction) bool { return keyOf(b) == key }) // The report names it.
+		} else if e.brought[key] == nil && branch.Base <= head {
 			e.brought[key], err = e.bringBranch(ctx, branch)
 			if err != nil {
 				return nil, err
@@ -152,6 +156,11 @@ func (e *ending) bringBranches(ctx context.Context, open []*pb.Transaction, head
 	return ids, nil
 }
 
+// isFollowed is true of a branch that an earlier round has left whole. It comes again only if the comparison finds that it differs.
+func (e *ending) isFollowed(ours *pb.Transaction) bool {
+	return ours.BroughtAsOf != 0 && !ours.PartlyBrought && !e.compared
+}
+
 // hasBranch reports whether the mirror has one as the source has it now. It may differ only by later writes.
 func (e *ending) hasBranch(ctx context.Context, branch *pb.Transaction) (bool, error) {
 	brought := e.brought[keyOf(branch)]
@@ -164,11 +173,7 @@ func (e *ending) hasBranch(ctx context.Context, branch *pb.Transaction) (bool, e
 	if same, err := e.isSameBranch(ctx, branch); same || err != nil {
 		return same, err
 	}
-	written := false
-	_, _, err := e.source.followBranch(ctx, branch, brought.asOf, nil, func(part *pb.FeedVersion) error {
-		written = written || len(part.Changes) > 0
-		return nil
-	})
+	written, err := e.source.isWrittenSince(ctx, branch, brought.asOf)
 	if err == nil && (!written || !e.compared) {
 		e.differing = branch.Ref
 		delete(e.brought, keyOf(branch))
@@ -226,7 +231,11 @@ func (j *job) report(ctx context.Context, source, mirror *pb.Namespace, lacks sh
 		SentBytes: j.sentBytes.Load(), Notes: append([]string{}, mirror.Notes...),
 	}
 	if late := lacks.String(); late != "" {
-		r.Notes = append(r.Notes, "the source is still being written, and the mirror lacks "+late)
+		cause := "the source is still being written"
+		if j.following && !lacks.laterVersions {
+			cause += ", or keeps versions that have expired here"
+		}
+		r.Notes = append(r.Notes, cause+", and the mirror lacks "+late)
 	}
 	if j.sourceIsUnfinished {
 		r.Notes = append(r.Notes, "the source is itself a mirror that is not finished, and may lack versions, snapshots and idempotency keys of its own source")

@@ -56,7 +56,7 @@ func hasKeyUpTo(page *pb.UsedKeys, version uint64) bool {
 }
 
 func (j *job) bringListed(ctx context.Context, head uint64) error {
-	for from := (&pb.KeysPlace{}); from != nil; {
+	for from := (&pb.KeysPlace{LoggedMs: j.keysFrom}); from != nil; {
 		page, err := j.source.listKeys(ctx, from)
 		if err != nil || !hasKeyUpTo(page, head) {
 			return err

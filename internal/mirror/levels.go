@@ -32,6 +32,25 @@ func (j *job) checkLevels(ctx context.Context, source *pb.Namespace) error {
 	return err
 }
 
+// checkFollowable comes before anything is made, so that a mirror which cannot follow is not left half made.
+func (j *job) checkFollowable(ctx context.Context) error {
+	if j.sourceIsUnfinished {
+		return errs.New(errs.Conflict, "the source is itself a mirror, and cannot be followed until it is promoted; follow its own source. Nothing was applied")
+	}
+	if _, err := j.source.backedUp(ctx); errs.Is(err, errs.Invalid) {
+		return errBelowLevelThree("the source's cluster")
+	}
+	upgrade, err := ask[pb.Upgrade](ctx, j.mirror, "GetUpgrade", &pb.GetUpgradeRequest{})
+	if err == nil && upgrade.Level < 3 {
+		return errBelowLevelThree("this cluster")
+	}
+	return err
+}
+
+func errBelowLevelThree(cluster string) error {
+	return errs.New(errs.Invalid, "%s is below level 3, which a mirror needs in order to follow; nothing was applied. Upgrade it and run `varve upgrade finish`, or give --once", cluster)
+}
+
 // isBelowLevelTwo needs only the right to read. It asks for something harmless, which such a cluster refuses before it looks for the namespace.
 func (s *site) isBelowLevelTwo(ctx context.Context) (bool, error) {
 	const afterAllNames = "~"

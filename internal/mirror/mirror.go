@@ -6,6 +6,7 @@
 // A round reads the source's feed (feed.go), cuts that into batches (batches.go),
 // sends each batch's missing blocks (blocks.go), and imports the batches in order (transfer.go). Snapshots (named.go) and branches
 // (branches.go) follow, and all is compared with the source (shortfall.go) before the finish (finish.go).
+// A mirror that follows repeats those steps (follow.go) until it is promoted (promote.go).
 package mirror
 
 import (
@@ -14,6 +15,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/tidewater-imaging/varve/client"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
@@ -40,6 +42,11 @@ type Options struct {
 	Begun func()
 	// Sent, if set, is told of the bytes of each upload.
 	Sent func(bytes int64)
+	// OnLevel and OnTrouble, if set, are told by Follow of the head after each round, and of each new fault that it waits out.
+	OnLevel   func(head uint64)
+	OnTrouble func(error)
+	// SnapshotGrace, unless it is 0, replaces the 30 s for which a mirror that follows keeps each version, whatever its retention.
+	SnapshotGrace time.Duration
 }
 
 // Report is what a finished mirror has.
@@ -50,6 +57,8 @@ type Report struct {
 	SourceHead uint64 `json:"source_head"`
 	Snapshots  uint64 `json:"snapshots"`
 	Branches   uint64 `json:"branches"`
+	// LevelAt is set by a forced promotion: the last moment of which the mirror has all that its source had.
+	LevelAt time.Time `json:"level_at,omitzero"`
 	// SentBytes counts the blocks that this run has sent.
 	SentBytes int64 `json:"sent_bytes"`
 	// LostFiles counts those that the mirror has lost for good, as it has all that its source had lost.
@@ -66,6 +75,11 @@ type job struct {
 	// finished is set once the mirror is known to be. healing are the transactions that this run has then begun.
 	finished bool
 	healing  sync.Map
+	// following is set if the mirror has begun to follow its source, and so has a retention of its own. keysFrom is then the
+	// source's logged time before which it has all idempotency keys, and sourceHead the newest version that was seen there.
+	following  bool
+	keysFrom   uint64
+	sourceHead atomic.Uint64
 	// reached is the source's head that this run has last caught up with.
 	reached uint64
 	// created is set if this run has made the mirror.
@@ -77,14 +91,18 @@ type job struct {
 	steps atomic.Int64
 }
 
-// Once makes the mirror or goes on with it, until it has all that the source had at the call. Then it makes it writable.
-// After an error, another call goes on where this one stopped.
-func Once(ctx context.Context, options Options) (Report, error) {
-	j := &job{
+func newJob(options Options) *job {
+	return &job{
 		Options: options,
 		source:  &site{Client: options.From, name: options.Source, blame: "at the source: "},
 		mirror:  &site{Client: options.To, name: options.Name},
 	}
+}
+
+// Once makes the mirror or goes on with it, until it has all that the source had at the call. Then it makes it writable.
+// After an error, another call goes on where this one stopped.
+func Once(ctx context.Context, options Options) (Report, error) {
+	j := newJob(options)
 	mirror, err := j.open(ctx)
 	if err != nil {
 		return Report{}, err
@@ -96,6 +114,20 @@ func Once(ctx context.Context, options Options) (Report, error) {
 	if j.Begun != nil {
 		j.Begun()
 	}
+	following := mirror.Mirror.Following
+	j.following, j.keysFrom = following != nil, following.GetRound().GetKeysLoggedMs()
+	report, err := j.catchUpAndEnd(ctx, func(ctx context.Context, finish *pb.ImportFinish) error {
+		_, err := j.apply(ctx, &pb.ImportRequest{Step: &pb.ImportRequest_Finish{Finish: finish}})
+		return err
+	})
+	if err == nil {
+		j.endHold(ctx, following.GetContact().GetSourceHold())
+	}
+	return report, err
+}
+
+// catchUpAndEnd gives `finish` the step that makes the mirror writable, once that has all that the source had at the call.
+func (j *job) catchUpAndEnd(ctx context.Context, finish func(context.Context, *pb.ImportFinish) error) (Report, error) {
 	owed, err := j.source.listTransactions(ctx, true)
 	if err != nil {
 		return Report{}, err
@@ -115,7 +147,7 @@ func Once(ctx context.Context, options Options) (Report, error) {
 		}
 		distance = left
 	}
-	return (&ending{job: j, owed: owed}).run(ctx)
+	return (&ending{job: j, owed: owed, finish: finish}).run(ctx)
 }
 
 // open finds both namespaces, and makes the mirror if there is none.
@@ -133,6 +165,11 @@ func (j *job) open(ctx context.Context) (mirror *pb.Namespace, _ error) {
 	willFill := isNew || mirror.GetMirror() != nil
 	if willFill && j.sourceIsUnfinished && !j.Force {
 		return nil, errUnfinishedSource()
+	}
+	if willFill && j.following {
+		if err := j.checkFollowable(ctx); err != nil {
+			return nil, err
+		}
 	}
 	if isNew {
 		if err := j.create(ctx, source); err != nil {
@@ -171,8 +208,8 @@ func (j *job) describe(ctx context.Context) (source, mirror *pb.Namespace, err e
 	case mirror.Mirror == nil:
 		err = errs.New(errs.Conflict, "somebody else has finished the mirror %s meanwhile", j.Name)
 	case hasLost(source, mirror.Head):
-		err = errs.New(errs.Conflict, "the mirror has version %d, which the source has since lost; save what you need of it, and begin again after `varve mirror rm %s`",
-			mirror.Head, j.Name)
+		err = halt{errs.New(errs.Conflict, "the mirror has version %[1]d, which the source has since lost; keep what it has with `varve mirror promote %[2]s --force`, "+
+			"or begin again after `varve mirror rm %[2]s`", mirror.Head, j.Name)}
 	}
 	return source, mirror, err
 }
@@ -197,5 +234,8 @@ func (j *job) persist(ctx context.Context, work func() error) error {
 }
 
 func metChange(err error) bool {
+	if halts(err) {
+		return false
+	}
 	return errs.Is(err, errs.NotFound) || errs.Is(err, errs.Conflict) || errs.From(err, "").GetSendBytes()
 }

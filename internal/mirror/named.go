@@ -92,8 +92,12 @@ func (j *job) bringSnapshots(ctx context.Context, snapshots []*pb.Snapshot, head
 	}
 	slices.SortFunc(snapshots, func(a, b *pb.Snapshot) int { return cmp.Compare(a.Version, b.Version) })
 	for some := range slices.Chunk(snapshots, snapshotsAtOnce) {
-		for _, snapshot := range some {
-			if snapshot.Removed {
+		for i, snapshot := range some {
+			if !snapshot.Removed && j.hasLetExpire(ctx, snapshot.Version, head) {
+				// That cannot come again. The name is taken all the same, so that it never means anything else here.
+				some[i] = &pb.Snapshot{Name: snapshot.Name, Version: snapshot.Version, CreatedUnixMs: snapshot.CreatedUnixMs, Removed: true}
+			}
+			if some[i].Removed {
 				continue
 			}
 			if err := j.compare(ctx, snapshot.Version); err != nil {
@@ -107,6 +111,11 @@ func (j *job) bringSnapshots(ctx context.Context, snapshots []*pb.Snapshot, head
 		j.steps.Add(1)
 	}
 	return nil
+}
+
+// hasLetExpire reports whether a mirror that follows has passed a version, and keeps it no more.
+func (j *job) hasLetExpire(ctx context.Context, version, head uint64) bool {
+	return j.following && version <= head && errs.Is(j.mirror.checkRetained(ctx, version), errs.NotFound)
 }
 
 // explainSkipped is for a version that only a transaction kept as the mirror passed it, and that has been given a name since.

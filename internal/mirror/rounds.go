@@ -29,6 +29,13 @@ type pass struct {
 
 // catchUp holds the source's head, so that it gets there however fast the versions before it expire.
 func (j *job) catchUp(ctx context.Context) error {
+	if j.following {
+		at, err := j.source.backedUp(ctx)
+		if err != nil {
+			return err
+		}
+		return j.reach(ctx, at.Head)
+	}
 	source, err := j.source.describe(ctx)
 	if err != nil {
 		return err
@@ -37,8 +44,14 @@ func (j *job) catchUp(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	p := &pass{job: j, target: max(target, source.Head), held: [2]func(){func() {}, func() {}}}
-	defer func() { release(); p.held[0](); p.held[1]() }()
+	defer release()
+	return j.reach(ctx, max(target, source.Head))
+}
+
+// reach brings the versions up to one that the source keeps meanwhile.
+func (j *job) reach(ctx context.Context, target uint64) error {
+	p := &pass{job: j, target: target, held: [2]func(){func() {}, func() {}}}
+	defer func() { p.held[0](); p.held[1]() }()
 	j.reached = p.target
 	return j.persist(ctx, func() error { return p.round(ctx) })
 }
@@ -76,13 +89,16 @@ func (p *pass) round(ctx context.Context) error {
 	}
 	t, err := p.resume(ctx, source, mirror)
 	if err == nil && t.head < p.oldest {
+		if err := p.checkSkip(source, mirror); err != nil {
+			return err
+		}
 		err = p.skipExpired(ctx, t, source)
 	}
 	if err == nil && t.head < p.target {
 		after, from := t.head, t.stagedUpTo(t.nextVersion())
 		err = t.run(ctx, func(ctx context.Context, give sink) error { return p.readCommits(ctx, after, from, p.target, give) })
 	}
-	if err != nil {
+	if err != nil || p.following { // Each round would list the busy part of the tree. Its snapshots are compared, and all is at its promotion.
 		return err
 	}
 	return p.compare(ctx, p.target)
@@ -134,7 +150,14 @@ func (p *pass) keep(ctx context.Context, n named, head uint64) error {
 	if err := p.bringSnapshots(ctx, n.snapshots, head); err != nil {
 		return err
 	}
+	present, err := p.mirror.listTransactions(ctx, true)
+	if err != nil {
+		return err
+	}
 	for _, branch := range n.branches {
+		if p.following && hasBranch(present, branch) {
+			continue
+		}
 		if _, err := p.beginBranch(ctx, branch); err != nil {
 			return err
 		}

@@ -86,9 +86,13 @@ func (j *job) checkNamesFit(ctx context.Context) error {
 }
 
 // limitsOf returns the settings that a mirror gets only as it is finished. A quota that its own admin has given stays, if the source has none.
-func limitsOf(s *pb.Settings) *pb.Settings {
+// One that has followed keeps its own retention, since the source's could cost it history that nothing else has.
+func (j *job) limitsOf(s *pb.Settings) *pb.Settings {
 	limits := s.CloneVT()
 	limits.Protection, limits.Copies, limits.Stripe = nil, nil, nil
+	if j.following {
+		limits.KeepVersions, limits.KeepForMs, limits.KeepHourlyMs, limits.KeepDailyMs = nil, nil, nil, nil
+	}
 	if limits.GetQuotaBytes() == 0 {
 		limits.QuotaBytes = nil
 	}

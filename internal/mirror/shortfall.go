@@ -47,7 +47,7 @@ func (s shortfall) String() string {
 
 // findShortfall asks both sides about everything, whatever has been imported. It brings the source's head up to date.
 func (j *job) findShortfall(ctx context.Context, source, mirror *pb.Namespace, has func(context.Context, *pb.Transaction) (bool, error)) (shortfall, error) {
-	lacks := shortfall{olderVersions: mirror.Oldest > source.Oldest}
+	lacks := shortfall{olderVersions: mirror.Oldest > source.Oldest && !j.following}
 	named, err := j.source.listNamed(ctx)
 	if err == nil {
 		err = j.compareSnapshots(ctx, named.snapshots, &lacks)

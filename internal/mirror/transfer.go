@@ -31,8 +31,8 @@ type transfer struct {
 }
 
 // run imports all that `read` gives. Reading, sending blocks and importing go on side by side.
-func (t *transfer) run(ctx context.Context, read func(context.Context, sink) error) error {
-	group, ctx := errgroup.WithContext(ctx)
+func (t *transfer) run(outer context.Context, read func(context.Context, sink) error) error {
+	group, ctx := errgroup.WithContext(outer)
 	queue, blocks := make(chan *shipment, batchesAhead), newShipper(ctx, t.job, t.branch)
 	if t.follows {
 		blocks.replaced, blocks.fresh = &sync.Map{}, t.fresh
@@ -73,7 +73,11 @@ func (t *transfer) run(ctx context.Context, read func(context.Context, sink) err
 		}
 		return readErr
 	})
-	return group.Wait()
+	err := group.Wait()
+	if err == nil && t.following {
+		blocks.releaseBranch(outer)
+	}
+	return err
 }
 
 func (t *transfer) importBatch(ctx context.Context, b batch) error {
@@ -83,7 +87,7 @@ func (t *transfer) importBatch(ctx context.Context, b batch) error {
 	for left := b.whole; len(left) > 0; {
 		outcome, err := t.apply(ctx, &pb.ImportRequest{Step: &pb.ImportRequest_Versions{Versions: &pb.ImportVersions{Versions: left}}})
 		if err == nil {
-			t.reach(outcome.Version)
+			t.arrive(outcome.Version)
 		} else if errs.From(err, "").SendAlone {
 			err = t.importPart(ctx, left[0])
 		}
@@ -128,14 +132,14 @@ func (t *transfer) commit(ctx context.Context) error {
 	staged := t.To.Transaction(t.Name, t.transaction)
 	outcome, err := staged.Commit(ctx, client.PublishOptions{})
 	if err == nil {
-		t.reach(outcome.Version)
+		t.arrive(outcome.Version)
 	} else if errs.Is(err, errs.Damaged) && staged.Abort(ctx) == nil {
 		return errs.New(errs.Unavailable, "version %d has lost bytes while it was staged (%v)", t.staged.GetEntry().GetVersion(), err)
 	}
 	return err
 }
 
-func (t *transfer) reach(head uint64) {
+func (t *transfer) arrive(head uint64) {
 	t.head, t.transaction, t.staged = head, "", nil
 	t.steps.Add(1)
 }

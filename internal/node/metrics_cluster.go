@@ -50,6 +50,11 @@ func collectStatus(to chan<- prometheus.Metric, s *varvepb.StatusResponse) {
 			gauge("margin", "How many more losses the weakest pack or group can take.", float64(margin.Losses), prometheus.Labels{"of": what})
 		}
 	}
+	var mirrorLag uint64
+	for _, mirror := range s.Mirrors {
+		mirrorLag = max(mirrorLag, mirror.Seconds)
+	}
+	gauge("mirror_lag_seconds", "How long ago the slowest mirror here last had all that its source had, or 0 if none follows.", float64(mirrorLag), nil)
 	gauge("nodes_up", "Members that are not marked down.", float64(s.NodesUp), nil)
 	gauge("nodes_down", "Members that are marked down.", float64(s.NodesDown), nil)
 	gauge("packs_degraded", "Packs that can be read, and are short of shards.", float64(s.PacksDegraded), nil)

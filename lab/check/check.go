@@ -37,6 +37,7 @@ const (
 	held           = "held"
 	retained       = "retained"
 	trueHistory    = "true-history"
+	watched        = "watched"
 	collected      = "collected"
 	cleanAudit     = "clean-audit"
 	heals          = "heals"

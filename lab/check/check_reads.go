@@ -20,6 +20,10 @@ type span struct {
 
 func (c *checker) checkReads() {
 	for _, call := range c.Calls {
+		if call.Kind == kindWatch {
+			c.checkWatch(call)
+			continue
+		}
 		if call.isWrite() || call.In != 0 || call.Kind == kindAudit || call.Code != CodeOK && call.Code != client.NotFound {
 			continue
 		}

@@ -65,6 +65,7 @@ func (r *Recorder) StartJobs(ctx context.Context, jobs Jobs) (stop func()) {
 	start(jobs.Scribes, (*job).runScribe)
 	start(jobs.Strengtheners, (*job).runStrengthener)
 	start(jobs.S3, (*job).runS3)
+	start(jobs.Subscribers, (*job).runSubscriber)
 	tell := sync.OnceFunc(func() { close(stopped) })
 	forget := context.AfterFunc(ctx, tell)
 	return func() {

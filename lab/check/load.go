@@ -48,6 +48,8 @@ type Jobs struct {
 	Watchers int
 	// Sentries ask for fresh answers at the gateways of the last leaders, which are the likeliest to give stale ones.
 	Sentries int
+	// Subscribers watch for new versions.
+	Subscribers int
 	// Scribes put a file, ask at once where it lies, and repeat that request up to minutes later.
 	Scribes int
 	// Strengtheners put files as copies and again as stripes, and ask where they lie.
@@ -59,8 +61,8 @@ type Jobs struct {
 // Tiny makes about 15 calls a second, for a simulation that is to try many seeds.
 func Tiny() Load {
 	return Load{Namespaces: []NamespaceLoad{
-		{Name: "lasting", Protection: "auto", Rest: time.Second, Jobs: Jobs{Plain: 3, Sentries: 1, Scribes: 1}},
-		{Name: "brief", Protection: "erasure", KeepVersions: 3, Rest: time.Second, Jobs: Jobs{Plain: 3, Transactions: 1, Pins: 1, Sentries: 1}},
+		{Name: "lasting", Protection: "auto", Rest: time.Second, Jobs: Jobs{Plain: 3, Sentries: 1, Subscribers: 1, Scribes: 1}},
+		{Name: "brief", Protection: "erasure", KeepVersions: 3, Rest: time.Second, Jobs: Jobs{Plain: 3, Transactions: 1, Pins: 1, Sentries: 1, Subscribers: 1}},
 	}}
 }
 
@@ -88,8 +90,8 @@ func Heavy(hotNamespaces, jobsEach int, callsPerSecond float64) Load {
 }
 
 func mixed(plain int, lastingRest, expiringRest time.Duration) Load {
-	lasting := Jobs{Plain: plain, Watchers: 1, Sentries: 1, Scribes: 1, S3: 2}
-	brief := Jobs{Plain: plain, Transactions: plain / 2, Pins: plain / 2, Sheaves: 1, Sentries: 1, Scribes: 1, S3: 1}
+	lasting := Jobs{Plain: plain, Watchers: 1, Sentries: 1, Subscribers: 1, Scribes: 1, S3: 2}
+	brief := Jobs{Plain: plain, Transactions: plain / 2, Pins: plain / 2, Sheaves: 1, Sentries: 1, Subscribers: 1, Scribes: 1, S3: 1}
 	return Load{Namespaces: []NamespaceLoad{
 		{Name: "busy", Protection: "auto", Rest: lastingRest, Jobs: lasting},
 		{Name: "striped", Protection: "erasure", Rest: lastingRest, Jobs: lasting},

@@ -96,6 +96,11 @@ func (r *Recorder) Put(ctx context.Context, d Door, path string, content Content
 	return r.send(ctx, d, r.newRequest(w), Call{Kind: kindWrite, Expect: expect})
 }
 
+// Snapshot names the newest version in one call.
+func (r *Recorder) Snapshot(ctx context.Context, d Door, name string) *Call {
+	return r.send(ctx, d, r.newRequest(r.declare(Write{Snapshot: name})), Call{Kind: kindWrite})
+}
+
 // Probe makes a write and a fresh listing through each door, all at once, and reports whether all went as expected.
 func (r *Recorder) Probe(ctx context.Context, expect string, doors ...Door) bool {
 	ctx, cancel := context.WithTimeout(ctx, ClientBound+time.Second)

@@ -134,7 +134,7 @@ func (x ListReferences_Of) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ListReferences_Of.Descriptor instead.
 func (ListReferences_Of) EnumDescriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{44, 0}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{47, 0}
 }
 
 type Inspect_Settled int32
@@ -185,7 +185,7 @@ func (x Inspect_Settled) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Inspect_Settled.Descriptor instead.
 func (Inspect_Settled) EnumDescriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{54, 0}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{57, 0}
 }
 
 // Entry is a Command as its leader stamped it.
@@ -1215,8 +1215,10 @@ type Begin struct {
 	Family *uint32 `protobuf:"varint,641,opt,name=family,proto3,oneof" json:"family,omitempty"`
 	// From level 2 on: the key that it will commit with.
 	IdempotencyKey string `protobuf:"bytes,20,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// As in the API, from level 3 on.
+	HoldsLater    bool `protobuf:"varint,195,opt,name=holds_later,json=holdsLater,proto3" json:"holds_later,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Begin) Reset() {
@@ -1368,11 +1370,19 @@ func (x *Begin) GetIdempotencyKey() string {
 	return ""
 }
 
+func (x *Begin) GetHoldsLater() bool {
+	if x != nil {
+		return x.HoldsLater
+	}
+	return false
+}
+
 type CommitTransaction struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Transaction string                 `protobuf:"bytes,1,opt,name=transaction,proto3" json:"transaction,omitempty"`
 	Options     *varvepb.CommitOptions `protobuf:"bytes,2,opt,name=options,proto3" json:"options,omitempty"`
 	OnConflict  string                 `protobuf:"bytes,3,opt,name=on_conflict,json=onConflict,proto3" json:"on_conflict,omitempty"`
+	IfState     string                 `protobuf:"bytes,195,opt,name=if_state,json=ifState,proto3" json:"if_state,omitempty"`
 	// As for a Commit.
 	Unconfirmed *varvepb.Error `protobuf:"bytes,65,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	// If it has to wait its turn, it is published only on a Verification that follows its check. Entries of format 2.10 lack this.
@@ -1435,6 +1445,13 @@ func (x *CommitTransaction) GetOptions() *varvepb.CommitOptions {
 func (x *CommitTransaction) GetOnConflict() string {
 	if x != nil {
 		return x.OnConflict
+	}
+	return ""
+}
+
+func (x *CommitTransaction) GetIfState() string {
+	if x != nil {
+		return x.IfState
 	}
 	return ""
 }
@@ -1582,8 +1599,10 @@ func (x *Renew) GetTransaction() string {
 }
 
 type Abort struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	Transaction string                 `protobuf:"bytes,1,opt,name=transaction,proto3" json:"transaction,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From level 3 on, for a branch: the name of the key that asks, unless that is an admin of the namespace.
+	Writer      string `protobuf:"bytes,195,opt,name=writer,proto3" json:"writer,omitempty"`
+	Transaction string `protobuf:"bytes,1,opt,name=transaction,proto3" json:"transaction,omitempty"`
 	// A client asks for it, and the transaction is an implicit one. That ends only if the log is at work on it.
 	ByClient bool `protobuf:"varint,90,opt,name=by_client,json=byClient,proto3" json:"by_client,omitempty"`
 	// As in the client's request.
@@ -1620,6 +1639,13 @@ func (x *Abort) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Abort.ProtoReflect.Descriptor instead.
 func (*Abort) Descriptor() ([]byte, []int) {
 	return file_namespacepb_commands_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Abort) GetWriter() string {
+	if x != nil {
+		return x.Writer
+	}
+	return ""
 }
 
 func (x *Abort) GetTransaction() string {
@@ -2332,6 +2358,7 @@ func (x *Awaited) GetRemoved() uint64 {
 
 type CreateSnapshot struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Labels        []string               `protobuf:"bytes,195,rep,name=labels,proto3" json:"labels,omitempty"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Ref           string                 `protobuf:"bytes,2,opt,name=ref,proto3" json:"ref,omitempty"`
 	Folder        string                 `protobuf:"bytes,120,opt,name=folder,proto3" json:"folder,omitempty"`
@@ -2367,6 +2394,13 @@ func (x *CreateSnapshot) ProtoReflect() protoreflect.Message {
 // Deprecated: Use CreateSnapshot.ProtoReflect.Descriptor instead.
 func (*CreateSnapshot) Descriptor() ([]byte, []int) {
 	return file_namespacepb_commands_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *CreateSnapshot) GetLabels() []string {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
 }
 
 func (x *CreateSnapshot) GetName() string {
@@ -3121,6 +3155,7 @@ type Query struct {
 	//	*Query_FeedKeys
 	//	*Query_Review
 	//	*Query_MeasureHistory
+	//	*Query_News
 	Op isQuery_Op `protobuf_oneof:"op"`
 	// Nodes that ListLost takes as down, since they are silent and there is no root to mark them.
 	Unmarked      []uint32 `protobuf:"varint,570,rep,packed,name=unmarked,proto3" json:"unmarked,omitempty"`
@@ -3413,6 +3448,15 @@ func (x *Query) GetMeasureHistory() *varvepb.MeasureHistoryRequest {
 	return nil
 }
 
+func (x *Query) GetNews() *AskNews {
+	if x != nil {
+		if x, ok := x.Op.(*Query_News); ok {
+			return x.News
+		}
+	}
+	return nil
+}
+
 func (x *Query) GetUnmarked() []uint32 {
 	if x != nil {
 		return x.Unmarked
@@ -3528,6 +3572,10 @@ type Query_MeasureHistory struct {
 	MeasureHistory *varvepb.MeasureHistoryRequest `protobuf:"bytes,120,opt,name=measure_history,json=measureHistory,proto3,oneof"`
 }
 
+type Query_News struct {
+	News *AskNews `protobuf:"bytes,195,opt,name=news,proto3,oneof"`
+}
+
 func (*Query_Locate) isQuery_Op() {}
 
 func (*Query_List) isQuery_Op() {}
@@ -3580,6 +3628,191 @@ func (*Query_Review) isQuery_Op() {}
 
 func (*Query_MeasureHistory) isQuery_Op() {}
 
+func (*Query_News) isQuery_Op() {}
+
+// AskNews asks for the versions after one, or without that for the newest. It needs level 3.
+type AskNews struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	After         *uint64                `protobuf:"varint,1,opt,name=after,proto3,oneof" json:"after,omitempty"`
+	Folder        string                 `protobuf:"bytes,2,opt,name=folder,proto3" json:"folder,omitempty"`
+	ListFolders   bool                   `protobuf:"varint,3,opt,name=list_folders,json=listFolders,proto3" json:"list_folders,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AskNews) Reset() {
+	*x = AskNews{}
+	mi := &file_namespacepb_commands_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AskNews) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AskNews) ProtoMessage() {}
+
+func (x *AskNews) ProtoReflect() protoreflect.Message {
+	mi := &file_namespacepb_commands_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AskNews.ProtoReflect.Descriptor instead.
+func (*AskNews) Descriptor() ([]byte, []int) {
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *AskNews) GetAfter() uint64 {
+	if x != nil && x.After != nil {
+		return *x.After
+	}
+	return 0
+}
+
+func (x *AskNews) GetFolder() string {
+	if x != nil {
+		return x.Folder
+	}
+	return ""
+}
+
+func (x *AskNews) GetListFolders() bool {
+	if x != nil {
+		return x.ListFolders
+	}
+	return false
+}
+
+type News struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Versions []*NewVersion          `protobuf:"bytes,1,rep,name=versions,proto3" json:"versions,omitempty"`
+	Reached  uint64                 `protobuf:"varint,2,opt,name=reached,proto3" json:"reached,omitempty"`
+	// The page has ended before the newest version.
+	More          bool `protobuf:"varint,3,opt,name=more,proto3" json:"more,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *News) Reset() {
+	*x = News{}
+	mi := &file_namespacepb_commands_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *News) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*News) ProtoMessage() {}
+
+func (x *News) ProtoReflect() protoreflect.Message {
+	mi := &file_namespacepb_commands_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use News.ProtoReflect.Descriptor instead.
+func (*News) Descriptor() ([]byte, []int) {
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *News) GetVersions() []*NewVersion {
+	if x != nil {
+		return x.Versions
+	}
+	return nil
+}
+
+func (x *News) GetReached() uint64 {
+	if x != nil {
+		return x.Reached
+	}
+	return 0
+}
+
+func (x *News) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
+}
+
+type NewVersion struct {
+	state   protoimpl.MessageState  `protogen:"open.v1"`
+	Watched *varvepb.WatchedVersion `protobuf:"bytes,1,opt,name=watched,proto3" json:"watched,omitempty"`
+	// If they were asked for: the folders whose own files it has changed, but for the top one. They are unlisted if they are too many.
+	Folders       []string `protobuf:"bytes,2,rep,name=folders,proto3" json:"folders,omitempty"`
+	Unlisted      bool     `protobuf:"varint,3,opt,name=unlisted,proto3" json:"unlisted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NewVersion) Reset() {
+	*x = NewVersion{}
+	mi := &file_namespacepb_commands_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NewVersion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NewVersion) ProtoMessage() {}
+
+func (x *NewVersion) ProtoReflect() protoreflect.Message {
+	mi := &file_namespacepb_commands_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NewVersion.ProtoReflect.Descriptor instead.
+func (*NewVersion) Descriptor() ([]byte, []int) {
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *NewVersion) GetWatched() *varvepb.WatchedVersion {
+	if x != nil {
+		return x.Watched
+	}
+	return nil
+}
+
+func (x *NewVersion) GetFolders() []string {
+	if x != nil {
+		return x.Folders
+	}
+	return nil
+}
+
+func (x *NewVersion) GetUnlisted() bool {
+	if x != nil {
+		return x.Unlisted
+	}
+	return false
+}
+
 // Review asks for a page of the paths at which a transaction's commit would stop, from level 2 on. It is empty for the first.
 type Review struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3592,7 +3825,7 @@ type Review struct {
 
 func (x *Review) Reset() {
 	*x = Review{}
-	mi := &file_namespacepb_commands_proto_msgTypes[33]
+	mi := &file_namespacepb_commands_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3604,7 +3837,7 @@ func (x *Review) String() string {
 func (*Review) ProtoMessage() {}
 
 func (x *Review) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[33]
+	mi := &file_namespacepb_commands_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3617,7 +3850,7 @@ func (x *Review) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Review.ProtoReflect.Descriptor instead.
 func (*Review) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{33}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Review) GetCheck() *StagedCommit {
@@ -3645,7 +3878,7 @@ type Reviewed struct {
 
 func (x *Reviewed) Reset() {
 	*x = Reviewed{}
-	mi := &file_namespacepb_commands_proto_msgTypes[34]
+	mi := &file_namespacepb_commands_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3657,7 +3890,7 @@ func (x *Reviewed) String() string {
 func (*Reviewed) ProtoMessage() {}
 
 func (x *Reviewed) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[34]
+	mi := &file_namespacepb_commands_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3670,7 +3903,7 @@ func (x *Reviewed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reviewed.ProtoReflect.Descriptor instead.
 func (*Reviewed) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{34}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Reviewed) GetContested() []*varvepb.Contested {
@@ -3697,7 +3930,7 @@ type CheckDate struct {
 
 func (x *CheckDate) Reset() {
 	*x = CheckDate{}
-	mi := &file_namespacepb_commands_proto_msgTypes[35]
+	mi := &file_namespacepb_commands_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3709,7 +3942,7 @@ func (x *CheckDate) String() string {
 func (*CheckDate) ProtoMessage() {}
 
 func (x *CheckDate) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[35]
+	mi := &file_namespacepb_commands_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3722,7 +3955,7 @@ func (x *CheckDate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckDate.ProtoReflect.Descriptor instead.
 func (*CheckDate) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{35}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *CheckDate) GetUnixMs() int64 {
@@ -3749,7 +3982,7 @@ type ListHeld struct {
 
 func (x *ListHeld) Reset() {
 	*x = ListHeld{}
-	mi := &file_namespacepb_commands_proto_msgTypes[36]
+	mi := &file_namespacepb_commands_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3761,7 +3994,7 @@ func (x *ListHeld) String() string {
 func (*ListHeld) ProtoMessage() {}
 
 func (x *ListHeld) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[36]
+	mi := &file_namespacepb_commands_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3774,7 +4007,7 @@ func (x *ListHeld) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHeld.ProtoReflect.Descriptor instead.
 func (*ListHeld) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{36}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ListHeld) GetLimit() uint32 {
@@ -3827,7 +4060,7 @@ type Held struct {
 
 func (x *Held) Reset() {
 	*x = Held{}
-	mi := &file_namespacepb_commands_proto_msgTypes[37]
+	mi := &file_namespacepb_commands_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3839,7 +4072,7 @@ func (x *Held) String() string {
 func (*Held) ProtoMessage() {}
 
 func (x *Held) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[37]
+	mi := &file_namespacepb_commands_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3852,7 +4085,7 @@ func (x *Held) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Held.ProtoReflect.Descriptor instead.
 func (*Held) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{37}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Held) GetPacks() []*blockpb.Pack {
@@ -3904,7 +4137,7 @@ type Locate struct {
 
 func (x *Locate) Reset() {
 	*x = Locate{}
-	mi := &file_namespacepb_commands_proto_msgTypes[38]
+	mi := &file_namespacepb_commands_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3916,7 +4149,7 @@ func (x *Locate) String() string {
 func (*Locate) ProtoMessage() {}
 
 func (x *Locate) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[38]
+	mi := &file_namespacepb_commands_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3929,7 +4162,7 @@ func (x *Locate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Locate.ProtoReflect.Descriptor instead.
 func (*Locate) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{38}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Locate) GetPath() string {
@@ -4000,7 +4233,7 @@ type LocateMany struct {
 
 func (x *LocateMany) Reset() {
 	*x = LocateMany{}
-	mi := &file_namespacepb_commands_proto_msgTypes[39]
+	mi := &file_namespacepb_commands_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4012,7 +4245,7 @@ func (x *LocateMany) String() string {
 func (*LocateMany) ProtoMessage() {}
 
 func (x *LocateMany) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[39]
+	mi := &file_namespacepb_commands_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4025,7 +4258,7 @@ func (x *LocateMany) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateMany.ProtoReflect.Descriptor instead.
 func (*LocateMany) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{39}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *LocateMany) GetFiles() []*Locate {
@@ -4058,7 +4291,7 @@ type List struct {
 
 func (x *List) Reset() {
 	*x = List{}
-	mi := &file_namespacepb_commands_proto_msgTypes[40]
+	mi := &file_namespacepb_commands_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4070,7 +4303,7 @@ func (x *List) String() string {
 func (*List) ProtoMessage() {}
 
 func (x *List) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[40]
+	mi := &file_namespacepb_commands_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4083,7 +4316,7 @@ func (x *List) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use List.ProtoReflect.Descriptor instead.
 func (*List) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{40}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *List) GetPrefix() string {
@@ -4137,6 +4370,7 @@ func (x *List) GetPaths() []string {
 
 type Log struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Labels        []string               `protobuf:"bytes,195,rep,name=labels,proto3" json:"labels,omitempty"`
 	Path          string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
 	From          uint64                 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
 	Limit         uint32                 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
@@ -4146,7 +4380,7 @@ type Log struct {
 
 func (x *Log) Reset() {
 	*x = Log{}
-	mi := &file_namespacepb_commands_proto_msgTypes[41]
+	mi := &file_namespacepb_commands_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4158,7 +4392,7 @@ func (x *Log) String() string {
 func (*Log) ProtoMessage() {}
 
 func (x *Log) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[41]
+	mi := &file_namespacepb_commands_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4171,7 +4405,14 @@ func (x *Log) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Log.ProtoReflect.Descriptor instead.
 func (*Log) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{41}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{44}
+}
+
+func (x *Log) GetLabels() []string {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
 }
 
 func (x *Log) GetPath() string {
@@ -4207,7 +4448,7 @@ type Diff struct {
 
 func (x *Diff) Reset() {
 	*x = Diff{}
-	mi := &file_namespacepb_commands_proto_msgTypes[42]
+	mi := &file_namespacepb_commands_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4219,7 +4460,7 @@ func (x *Diff) String() string {
 func (*Diff) ProtoMessage() {}
 
 func (x *Diff) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[42]
+	mi := &file_namespacepb_commands_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4232,7 +4473,7 @@ func (x *Diff) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Diff.ProtoReflect.Descriptor instead.
 func (*Diff) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{42}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Diff) GetFromRef() string {
@@ -4273,7 +4514,7 @@ type Find struct {
 
 func (x *Find) Reset() {
 	*x = Find{}
-	mi := &file_namespacepb_commands_proto_msgTypes[43]
+	mi := &file_namespacepb_commands_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4285,7 +4526,7 @@ func (x *Find) String() string {
 func (*Find) ProtoMessage() {}
 
 func (x *Find) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[43]
+	mi := &file_namespacepb_commands_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4298,7 +4539,7 @@ func (x *Find) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Find.ProtoReflect.Descriptor instead.
 func (*Find) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{43}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Find) GetProtection() string {
@@ -4340,7 +4581,7 @@ type ListReferences struct {
 
 func (x *ListReferences) Reset() {
 	*x = ListReferences{}
-	mi := &file_namespacepb_commands_proto_msgTypes[44]
+	mi := &file_namespacepb_commands_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4352,7 +4593,7 @@ func (x *ListReferences) String() string {
 func (*ListReferences) ProtoMessage() {}
 
 func (x *ListReferences) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[44]
+	mi := &file_namespacepb_commands_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4365,7 +4606,7 @@ func (x *ListReferences) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReferences.ProtoReflect.Descriptor instead.
 func (*ListReferences) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{44}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ListReferences) GetOf() ListReferences_Of {
@@ -4470,7 +4711,7 @@ type References struct {
 
 func (x *References) Reset() {
 	*x = References{}
-	mi := &file_namespacepb_commands_proto_msgTypes[45]
+	mi := &file_namespacepb_commands_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4482,7 +4723,7 @@ func (x *References) String() string {
 func (*References) ProtoMessage() {}
 
 func (x *References) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[45]
+	mi := &file_namespacepb_commands_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4495,7 +4736,7 @@ func (x *References) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use References.ProtoReflect.Descriptor instead.
 func (*References) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{45}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *References) GetPacks() []*blockpb.Pack {
@@ -4618,7 +4859,7 @@ type ListTransactions struct {
 
 func (x *ListTransactions) Reset() {
 	*x = ListTransactions{}
-	mi := &file_namespacepb_commands_proto_msgTypes[46]
+	mi := &file_namespacepb_commands_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4630,7 +4871,7 @@ func (x *ListTransactions) String() string {
 func (*ListTransactions) ProtoMessage() {}
 
 func (x *ListTransactions) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[46]
+	mi := &file_namespacepb_commands_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4643,7 +4884,7 @@ func (x *ListTransactions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTransactions.ProtoReflect.Descriptor instead.
 func (*ListTransactions) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{46}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ListTransactions) GetBranches() bool {
@@ -4694,7 +4935,7 @@ type Judge struct {
 
 func (x *Judge) Reset() {
 	*x = Judge{}
-	mi := &file_namespacepb_commands_proto_msgTypes[47]
+	mi := &file_namespacepb_commands_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4706,7 +4947,7 @@ func (x *Judge) String() string {
 func (*Judge) ProtoMessage() {}
 
 func (x *Judge) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[47]
+	mi := &file_namespacepb_commands_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4719,7 +4960,7 @@ func (x *Judge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Judge.ProtoReflect.Descriptor instead.
 func (*Judge) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{47}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Judge) GetNames() []byte {
@@ -4761,7 +5002,7 @@ type Survey struct {
 
 func (x *Survey) Reset() {
 	*x = Survey{}
-	mi := &file_namespacepb_commands_proto_msgTypes[48]
+	mi := &file_namespacepb_commands_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4773,7 +5014,7 @@ func (x *Survey) String() string {
 func (*Survey) ProtoMessage() {}
 
 func (x *Survey) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[48]
+	mi := &file_namespacepb_commands_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4786,7 +5027,7 @@ func (x *Survey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survey.ProtoReflect.Descriptor instead.
 func (*Survey) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{48}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Survey) GetDeadSixteenths() uint32 {
@@ -4859,7 +5100,7 @@ type PreviousCopies struct {
 
 func (x *PreviousCopies) Reset() {
 	*x = PreviousCopies{}
-	mi := &file_namespacepb_commands_proto_msgTypes[49]
+	mi := &file_namespacepb_commands_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4871,7 +5112,7 @@ func (x *PreviousCopies) String() string {
 func (*PreviousCopies) ProtoMessage() {}
 
 func (x *PreviousCopies) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[49]
+	mi := &file_namespacepb_commands_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4884,7 +5125,7 @@ func (x *PreviousCopies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreviousCopies.ProtoReflect.Descriptor instead.
 func (*PreviousCopies) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{49}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *PreviousCopies) GetFound() []*PreviousCopies_Found {
@@ -4925,7 +5166,7 @@ type PackOffset struct {
 
 func (x *PackOffset) Reset() {
 	*x = PackOffset{}
-	mi := &file_namespacepb_commands_proto_msgTypes[50]
+	mi := &file_namespacepb_commands_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4937,7 +5178,7 @@ func (x *PackOffset) String() string {
 func (*PackOffset) ProtoMessage() {}
 
 func (x *PackOffset) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[50]
+	mi := &file_namespacepb_commands_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4950,7 +5191,7 @@ func (x *PackOffset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PackOffset.ProtoReflect.Descriptor instead.
 func (*PackOffset) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{50}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *PackOffset) GetPack() *blockpb.PackId {
@@ -4985,7 +5226,7 @@ type Weak struct {
 
 func (x *Weak) Reset() {
 	*x = Weak{}
-	mi := &file_namespacepb_commands_proto_msgTypes[51]
+	mi := &file_namespacepb_commands_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4997,7 +5238,7 @@ func (x *Weak) String() string {
 func (*Weak) ProtoMessage() {}
 
 func (x *Weak) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[51]
+	mi := &file_namespacepb_commands_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5010,7 +5251,7 @@ func (x *Weak) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Weak.ProtoReflect.Descriptor instead.
 func (*Weak) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{51}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Weak) GetSchemes() []*varvepb.Scheme {
@@ -5074,7 +5315,7 @@ type Recodable struct {
 
 func (x *Recodable) Reset() {
 	*x = Recodable{}
-	mi := &file_namespacepb_commands_proto_msgTypes[52]
+	mi := &file_namespacepb_commands_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5086,7 +5327,7 @@ func (x *Recodable) String() string {
 func (*Recodable) ProtoMessage() {}
 
 func (x *Recodable) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[52]
+	mi := &file_namespacepb_commands_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5099,7 +5340,7 @@ func (x *Recodable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recodable.ProtoReflect.Descriptor instead.
 func (*Recodable) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{52}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Recodable) GetFromMs() uint64 {
@@ -5165,7 +5406,7 @@ type Recodables struct {
 
 func (x *Recodables) Reset() {
 	*x = Recodables{}
-	mi := &file_namespacepb_commands_proto_msgTypes[53]
+	mi := &file_namespacepb_commands_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5177,7 +5418,7 @@ func (x *Recodables) String() string {
 func (*Recodables) ProtoMessage() {}
 
 func (x *Recodables) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[53]
+	mi := &file_namespacepb_commands_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5190,7 +5431,7 @@ func (x *Recodables) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recodables.ProtoReflect.Descriptor instead.
 func (*Recodables) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{53}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Recodables) GetEnteredMs() []uint64 {
@@ -5233,7 +5474,7 @@ type Inspect struct {
 
 func (x *Inspect) Reset() {
 	*x = Inspect{}
-	mi := &file_namespacepb_commands_proto_msgTypes[54]
+	mi := &file_namespacepb_commands_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5245,7 +5486,7 @@ func (x *Inspect) String() string {
 func (*Inspect) ProtoMessage() {}
 
 func (x *Inspect) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[54]
+	mi := &file_namespacepb_commands_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5258,7 +5499,7 @@ func (x *Inspect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inspect.ProtoReflect.Descriptor instead.
 func (*Inspect) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{54}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Inspect) GetFrom() []byte {
@@ -5319,7 +5560,7 @@ type Inspection struct {
 
 func (x *Inspection) Reset() {
 	*x = Inspection{}
-	mi := &file_namespacepb_commands_proto_msgTypes[55]
+	mi := &file_namespacepb_commands_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5331,7 +5572,7 @@ func (x *Inspection) String() string {
 func (*Inspection) ProtoMessage() {}
 
 func (x *Inspection) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[55]
+	mi := &file_namespacepb_commands_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5344,7 +5585,7 @@ func (x *Inspection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inspection.ProtoReflect.Descriptor instead.
 func (*Inspection) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{55}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Inspection) GetNeeds() []*Need {
@@ -5405,7 +5646,7 @@ type Need struct {
 
 func (x *Need) Reset() {
 	*x = Need{}
-	mi := &file_namespacepb_commands_proto_msgTypes[56]
+	mi := &file_namespacepb_commands_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5417,7 +5658,7 @@ func (x *Need) String() string {
 func (*Need) ProtoMessage() {}
 
 func (x *Need) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[56]
+	mi := &file_namespacepb_commands_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5430,7 +5671,7 @@ func (x *Need) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Need.ProtoReflect.Descriptor instead.
 func (*Need) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{56}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Need) GetPack() *blockpb.Pack {
@@ -5496,7 +5737,7 @@ type TakeInventory struct {
 
 func (x *TakeInventory) Reset() {
 	*x = TakeInventory{}
-	mi := &file_namespacepb_commands_proto_msgTypes[57]
+	mi := &file_namespacepb_commands_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5508,7 +5749,7 @@ func (x *TakeInventory) String() string {
 func (*TakeInventory) ProtoMessage() {}
 
 func (x *TakeInventory) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[57]
+	mi := &file_namespacepb_commands_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5521,7 +5762,7 @@ func (x *TakeInventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeInventory.ProtoReflect.Descriptor instead.
 func (*TakeInventory) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{57}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *TakeInventory) GetFrom() []byte {
@@ -5560,7 +5801,7 @@ type Inventory struct {
 
 func (x *Inventory) Reset() {
 	*x = Inventory{}
-	mi := &file_namespacepb_commands_proto_msgTypes[58]
+	mi := &file_namespacepb_commands_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5572,7 +5813,7 @@ func (x *Inventory) String() string {
 func (*Inventory) ProtoMessage() {}
 
 func (x *Inventory) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[58]
+	mi := &file_namespacepb_commands_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5585,7 +5826,7 @@ func (x *Inventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inventory.ProtoReflect.Descriptor instead.
 func (*Inventory) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{58}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Inventory) GetNode() uint32 {
@@ -5634,7 +5875,7 @@ type Inventories struct {
 
 func (x *Inventories) Reset() {
 	*x = Inventories{}
-	mi := &file_namespacepb_commands_proto_msgTypes[59]
+	mi := &file_namespacepb_commands_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5646,7 +5887,7 @@ func (x *Inventories) String() string {
 func (*Inventories) ProtoMessage() {}
 
 func (x *Inventories) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[59]
+	mi := &file_namespacepb_commands_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5659,7 +5900,7 @@ func (x *Inventories) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inventories.ProtoReflect.Descriptor instead.
 func (*Inventories) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{59}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Inventories) GetStores() []*Inventory {
@@ -5686,7 +5927,7 @@ type Describe struct {
 
 func (x *Describe) Reset() {
 	*x = Describe{}
-	mi := &file_namespacepb_commands_proto_msgTypes[60]
+	mi := &file_namespacepb_commands_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5698,7 +5939,7 @@ func (x *Describe) String() string {
 func (*Describe) ProtoMessage() {}
 
 func (x *Describe) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[60]
+	mi := &file_namespacepb_commands_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5711,7 +5952,7 @@ func (x *Describe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Describe.ProtoReflect.Descriptor instead.
 func (*Describe) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{60}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *Describe) GetOnlySettings() bool {
@@ -5732,7 +5973,7 @@ type ListSnapshots struct {
 
 func (x *ListSnapshots) Reset() {
 	*x = ListSnapshots{}
-	mi := &file_namespacepb_commands_proto_msgTypes[61]
+	mi := &file_namespacepb_commands_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5744,7 +5985,7 @@ func (x *ListSnapshots) String() string {
 func (*ListSnapshots) ProtoMessage() {}
 
 func (x *ListSnapshots) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[61]
+	mi := &file_namespacepb_commands_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5757,7 +5998,7 @@ func (x *ListSnapshots) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshots.ProtoReflect.Descriptor instead.
 func (*ListSnapshots) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{61}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *ListSnapshots) GetFrom() string {
@@ -5796,7 +6037,7 @@ type Census struct {
 
 func (x *Census) Reset() {
 	*x = Census{}
-	mi := &file_namespacepb_commands_proto_msgTypes[62]
+	mi := &file_namespacepb_commands_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5808,7 +6049,7 @@ func (x *Census) String() string {
 func (*Census) ProtoMessage() {}
 
 func (x *Census) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[62]
+	mi := &file_namespacepb_commands_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5821,7 +6062,7 @@ func (x *Census) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Census.ProtoReflect.Descriptor instead.
 func (*Census) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{62}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *Census) GetStores() []*Store {
@@ -5897,13 +6138,14 @@ type Answer struct {
 	UsedKeys      *varvepb.UsedKeys               `protobuf:"bytes,640,opt,name=used_keys,json=usedKeys,proto3" json:"used_keys,omitempty"`
 	Reviewed      *Reviewed                       `protobuf:"bytes,40,opt,name=reviewed,proto3" json:"reviewed,omitempty"`
 	History       *varvepb.MeasureHistoryResponse `protobuf:"bytes,120,opt,name=history,proto3" json:"history,omitempty"`
+	News          *News                           `protobuf:"bytes,195,opt,name=news,proto3" json:"news,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_namespacepb_commands_proto_msgTypes[63]
+	mi := &file_namespacepb_commands_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5915,7 +6157,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[63]
+	mi := &file_namespacepb_commands_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5928,7 +6170,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{63}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *Answer) GetError() *varvepb.Error {
@@ -6190,6 +6432,13 @@ func (x *Answer) GetHistory() *varvepb.MeasureHistoryResponse {
 	return nil
 }
 
+func (x *Answer) GetNews() *News {
+	if x != nil {
+		return x.News
+	}
+	return nil
+}
+
 type Located struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	File  *varvepb.File          `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
@@ -6218,7 +6467,7 @@ type Located struct {
 
 func (x *Located) Reset() {
 	*x = Located{}
-	mi := &file_namespacepb_commands_proto_msgTypes[64]
+	mi := &file_namespacepb_commands_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6230,7 +6479,7 @@ func (x *Located) String() string {
 func (*Located) ProtoMessage() {}
 
 func (x *Located) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[64]
+	mi := &file_namespacepb_commands_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6243,7 +6492,7 @@ func (x *Located) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Located.ProtoReflect.Descriptor instead.
 func (*Located) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{64}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *Located) GetFile() *varvepb.File {
@@ -6371,6 +6620,8 @@ type Counted struct {
 	TooFewZones bool `protobuf:"varint,225,opt,name=too_few_zones,json=tooFewZones,proto3" json:"too_few_zones,omitempty"`
 	// The last command that the replica has applied, by which the newer of two counts is known.
 	Applied uint64 `protobuf:"varint,311,opt,name=applied,proto3" json:"applied,omitempty"`
+	// Set for a mirror that follows.
+	Following *varvepb.Following `protobuf:"bytes,195,opt,name=following,proto3" json:"following,omitempty"`
 	// As in the header's OpenCounts.
 	LargestHolder *varvepb.OpenTransactions `protobuf:"bytes,120,opt,name=largest_holder,json=largestHolder,proto3" json:"largest_holder,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -6379,7 +6630,7 @@ type Counted struct {
 
 func (x *Counted) Reset() {
 	*x = Counted{}
-	mi := &file_namespacepb_commands_proto_msgTypes[65]
+	mi := &file_namespacepb_commands_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6391,7 +6642,7 @@ func (x *Counted) String() string {
 func (*Counted) ProtoMessage() {}
 
 func (x *Counted) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[65]
+	mi := &file_namespacepb_commands_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6404,7 +6655,7 @@ func (x *Counted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counted.ProtoReflect.Descriptor instead.
 func (*Counted) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{65}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *Counted) GetDegraded() uint64 {
@@ -6554,6 +6805,13 @@ func (x *Counted) GetApplied() uint64 {
 	return 0
 }
 
+func (x *Counted) GetFollowing() *varvepb.Following {
+	if x != nil {
+		return x.Following
+	}
+	return nil
+}
+
 func (x *Counted) GetLargestHolder() *varvepb.OpenTransactions {
 	if x != nil {
 		return x.LargestHolder
@@ -6574,7 +6832,7 @@ type FindCall struct {
 
 func (x *FindCall) Reset() {
 	*x = FindCall{}
-	mi := &file_namespacepb_commands_proto_msgTypes[66]
+	mi := &file_namespacepb_commands_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6586,7 +6844,7 @@ func (x *FindCall) String() string {
 func (*FindCall) ProtoMessage() {}
 
 func (x *FindCall) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[66]
+	mi := &file_namespacepb_commands_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6599,7 +6857,7 @@ func (x *FindCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindCall.ProtoReflect.Descriptor instead.
 func (*FindCall) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{66}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *FindCall) GetCall() []byte {
@@ -6633,7 +6891,7 @@ type Review_Guard struct {
 
 func (x *Review_Guard) Reset() {
 	*x = Review_Guard{}
-	mi := &file_namespacepb_commands_proto_msgTypes[67]
+	mi := &file_namespacepb_commands_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6645,7 +6903,7 @@ func (x *Review_Guard) String() string {
 func (*Review_Guard) ProtoMessage() {}
 
 func (x *Review_Guard) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[67]
+	mi := &file_namespacepb_commands_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6658,7 +6916,7 @@ func (x *Review_Guard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Review_Guard.ProtoReflect.Descriptor instead.
 func (*Review_Guard) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{33, 0}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{36, 0}
 }
 
 func (x *Review_Guard) GetMetadata() string {
@@ -6688,7 +6946,7 @@ type PreviousCopies_Found struct {
 
 func (x *PreviousCopies_Found) Reset() {
 	*x = PreviousCopies_Found{}
-	mi := &file_namespacepb_commands_proto_msgTypes[68]
+	mi := &file_namespacepb_commands_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6700,7 +6958,7 @@ func (x *PreviousCopies_Found) String() string {
 func (*PreviousCopies_Found) ProtoMessage() {}
 
 func (x *PreviousCopies_Found) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[68]
+	mi := &file_namespacepb_commands_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6713,7 +6971,7 @@ func (x *PreviousCopies_Found) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreviousCopies_Found.ProtoReflect.Descriptor instead.
 func (*PreviousCopies_Found) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{49, 0}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{52, 0}
 }
 
 func (x *PreviousCopies_Found) GetKey() []byte {
@@ -6830,7 +7088,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x04salt\x18\x02 \x01(\x04R\x04salt\x12\x16\n" +
 	"\x06holder\x18\x03 \x01(\tR\x06holder\x121\n" +
 	"\vunconfirmed\x18\x04 \x01(\v2\x0f.varve.v1.ErrorR\vunconfirmed\x12!\n" +
-	"\fnext_version\x18\x05 \x01(\x04R\vnextVersion\"\x82\x05\n" +
+	"\fnext_version\x18\x05 \x01(\x04R\vnextVersion\"\xa4\x05\n" +
 	"\x05Begin\x125\n" +
 	"\x04kind\x18\x01 \x01(\x0e2!.varve.namespace.Transaction.KindR\x04kind\x12\x17\n" +
 	"\alife_ms\x18\x02 \x01(\x04R\x06lifeMs\x12\x10\n" +
@@ -6848,16 +7106,19 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\town_place\x18\x13 \x01(\rH\x00R\bownPlace\x88\x01\x01\x12'\n" +
 	"\funused_place\x18\x80\x05 \x01(\rH\x01R\vunusedPlace\x88\x01\x01\x12\x1c\n" +
 	"\x06family\x18\x81\x05 \x01(\rH\x02R\x06family\x88\x01\x01\x12'\n" +
-	"\x0fidempotency_key\x18\x14 \x01(\tR\x0eidempotencyKeyB\f\n" +
+	"\x0fidempotency_key\x18\x14 \x01(\tR\x0eidempotencyKey\x12 \n" +
+	"\vholds_later\x18\xc3\x01 \x01(\bR\n" +
+	"holdsLaterB\f\n" +
 	"\n" +
 	"_own_placeB\x0f\n" +
 	"\r_unused_placeB\t\n" +
-	"\a_family\"\xce\x02\n" +
+	"\a_family\"\xea\x02\n" +
 	"\x11CommitTransaction\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\tR\vtransaction\x121\n" +
 	"\aoptions\x18\x02 \x01(\v2\x17.varve.v1.CommitOptionsR\aoptions\x12\x1f\n" +
 	"\von_conflict\x18\x03 \x01(\tR\n" +
-	"onConflict\x121\n" +
+	"onConflict\x12\x1a\n" +
+	"\bif_state\x18\xc3\x01 \x01(\tR\aifState\x121\n" +
 	"\vunconfirmed\x18A \x01(\v2\x0f.varve.v1.ErrorR\vunconfirmed\x12\x1c\n" +
 	"\task_again\x18\xa5\x01 \x01(\bR\baskAgain\x12\x17\n" +
 	"\x06unread\x18\xa6\x01 \x01(\bR\x06unread\x12\x1c\n" +
@@ -6870,8 +7131,9 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"askedIndex\x121\n" +
 	"\vunconfirmed\x18\x03 \x01(\v2\x0f.varve.v1.ErrorR\vunconfirmed\")\n" +
 	"\x05Renew\x12 \n" +
-	"\vtransaction\x18\x01 \x01(\tR\vtransaction\"d\n" +
-	"\x05Abort\x12 \n" +
+	"\vtransaction\x18\x01 \x01(\tR\vtransaction\"}\n" +
+	"\x05Abort\x12\x17\n" +
+	"\x06writer\x18\xc3\x01 \x01(\tR\x06writer\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\tR\vtransaction\x12\x1b\n" +
 	"\tby_client\x18Z \x01(\bR\bbyClient\x12\x1c\n" +
 	"\tbranch_id\x18\xc9\x04 \x01(\x04R\bbranchId\"\t\n" +
@@ -6912,8 +7174,9 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\rkeepers_epoch\x18\x02 \x01(\x04R\fkeepersEpoch\"7\n" +
 	"\aAwaited\x12\x12\n" +
 	"\x04made\x18\x01 \x01(\x04R\x04made\x12\x18\n" +
-	"\aremoved\x18\x02 \x01(\x04R\aremoved\"N\n" +
-	"\x0eCreateSnapshot\x12\x12\n" +
+	"\aremoved\x18\x02 \x01(\x04R\aremoved\"g\n" +
+	"\x0eCreateSnapshot\x12\x17\n" +
+	"\x06labels\x18\xc3\x01 \x03(\tR\x06labels\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03ref\x18\x02 \x01(\tR\x03ref\x12\x16\n" +
 	"\x06folder\x18x \x01(\tR\x06folder\"F\n" +
@@ -6978,7 +7241,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x06ranges\x18\x03 \x03(\rR\x06ranges\"G\n" +
 	"\aRefusal\x12\x12\n" +
 	"\x04pack\x18\x01 \x01(\rR\x04pack\x12(\n" +
-	"\x06scheme\x18\x02 \x01(\v2\x10.varve.v1.SchemeR\x06scheme\"\xc4\f\n" +
+	"\x06scheme\x18\x02 \x01(\v2\x10.varve.v1.SchemeR\x06scheme\"\xf5\f\n" +
 	"\x05Query\x12\x15\n" +
 	"\x05asker\x18\xe5\x05 \x01(\x06R\x05asker\x12\x10\n" +
 	"\x03ref\x18\x01 \x01(\tR\x03ref\x121\n" +
@@ -7011,9 +7274,24 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x04feed\x18\x8e\x02 \x01(\v2\x15.varve.v1.FeedRequestH\x00R\x04feed\x129\n" +
 	"\tfeed_keys\x18\x80\x05 \x01(\v2\x19.varve.v1.FeedKeysRequestH\x00R\bfeedKeys\x121\n" +
 	"\x06review\x18( \x01(\v2\x17.varve.namespace.ReviewH\x00R\x06review\x12J\n" +
-	"\x0fmeasure_history\x18x \x01(\v2\x1f.varve.v1.MeasureHistoryRequestH\x00R\x0emeasureHistory\x12\x1b\n" +
+	"\x0fmeasure_history\x18x \x01(\v2\x1f.varve.v1.MeasureHistoryRequestH\x00R\x0emeasureHistory\x12/\n" +
+	"\x04news\x18\xc3\x01 \x01(\v2\x18.varve.namespace.AskNewsH\x00R\x04news\x12\x1b\n" +
 	"\bunmarked\x18\xba\x04 \x03(\rR\bunmarkedB\x04\n" +
-	"\x02op\"\xb3\x01\n" +
+	"\x02op\"i\n" +
+	"\aAskNews\x12\x19\n" +
+	"\x05after\x18\x01 \x01(\x04H\x00R\x05after\x88\x01\x01\x12\x16\n" +
+	"\x06folder\x18\x02 \x01(\tR\x06folder\x12!\n" +
+	"\flist_folders\x18\x03 \x01(\bR\vlistFoldersB\b\n" +
+	"\x06_after\"m\n" +
+	"\x04News\x127\n" +
+	"\bversions\x18\x01 \x03(\v2\x1b.varve.namespace.NewVersionR\bversions\x12\x18\n" +
+	"\areached\x18\x02 \x01(\x04R\areached\x12\x12\n" +
+	"\x04more\x18\x03 \x01(\bR\x04more\"v\n" +
+	"\n" +
+	"NewVersion\x122\n" +
+	"\awatched\x18\x01 \x01(\v2\x18.varve.v1.WatchedVersionR\awatched\x12\x18\n" +
+	"\afolders\x18\x02 \x03(\tR\afolders\x12\x1a\n" +
+	"\bunlisted\x18\x03 \x01(\bR\bunlisted\"\xb3\x01\n" +
 	"\x06Review\x123\n" +
 	"\x05check\x18\x01 \x01(\v2\x1d.varve.namespace.StagedCommitR\x05check\x125\n" +
 	"\x06guards\x18\x02 \x03(\v2\x1d.varve.namespace.Review.GuardR\x06guards\x1a=\n" +
@@ -7057,8 +7335,9 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x16\n" +
 	"\x06blocks\x18\x05 \x01(\bR\x06blocks\x12\x1a\n" +
 	"\bmetadata\x18\x06 \x01(\bR\bmetadata\x12\x14\n" +
-	"\x05paths\x18i \x03(\tR\x05paths\"C\n" +
-	"\x03Log\x12\x12\n" +
+	"\x05paths\x18i \x03(\tR\x05paths\"\\\n" +
+	"\x03Log\x12\x17\n" +
+	"\x06labels\x18\xc3\x01 \x03(\tR\x06labels\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\"c\n" +
@@ -7236,7 +7515,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x06Census\x12.\n" +
 	"\x06stores\x18\x01 \x03(\v2\x16.varve.namespace.StoreR\x06stores\x12\x16\n" +
 	"\x06holder\x18\x03 \x01(\rR\x06holder\x12#\n" +
-	"\rdoubt_crashed\x18\x04 \x01(\bR\fdoubtCrashedJ\x04\b\x02\x10\x03\"\xbb\r\n" +
+	"\rdoubt_crashed\x18\x04 \x01(\bR\fdoubtCrashedJ\x04\b\x02\x10\x03\"\xe7\r\n" +
 	"\x06Answer\x12%\n" +
 	"\x05error\x18\x01 \x01(\v2\x0f.varve.v1.ErrorR\x05error\x122\n" +
 	"\alocated\x18\x02 \x01(\v2\x18.varve.namespace.LocatedR\alocated\x120\n" +
@@ -7281,7 +7560,8 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x04feed\x18\x8e\x02 \x01(\v2\x16.varve.v1.FeedResponseR\x04feed\x120\n" +
 	"\tused_keys\x18\x80\x05 \x01(\v2\x12.varve.v1.UsedKeysR\busedKeys\x125\n" +
 	"\breviewed\x18( \x01(\v2\x19.varve.namespace.ReviewedR\breviewed\x12:\n" +
-	"\ahistory\x18x \x01(\v2 .varve.v1.MeasureHistoryResponseR\ahistoryJ\x04\bZ\x10[\"\xd9\x03\n" +
+	"\ahistory\x18x \x01(\v2 .varve.v1.MeasureHistoryResponseR\ahistory\x12*\n" +
+	"\x04news\x18\xc3\x01 \x01(\v2\x15.varve.namespace.NewsR\x04newsJ\x04\bZ\x10[\"\xd9\x03\n" +
 	"\aLocated\x12\"\n" +
 	"\x04file\x18\x01 \x01(\v2\x0e.varve.v1.FileR\x04file\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x04R\x02at\x12\x16\n" +
@@ -7296,7 +7576,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x05error\x18d \x01(\v2\x0f.varve.v1.ErrorR\x05error\x12\x1c\n" +
 	"\tunchanged\x18e \x01(\bR\tunchanged\x12\x1f\n" +
 	"\vonly_folder\x18x \x01(\bR\n" +
-	"onlyFolder\"\x9a\x06\n" +
+	"onlyFolder\"\xce\x06\n" +
 	"\aCounted\x12\x1a\n" +
 	"\bdegraded\x18\x01 \x01(\x04R\bdegraded\x12\x12\n" +
 	"\x04lost\x18\x02 \x01(\x04R\x04lost\x12\x12\n" +
@@ -7323,7 +7603,8 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x0emissing_shards\x18\x19 \x01(\x04R\rmissingShards\x12*\n" +
 	"\aschemes\x18A \x03(\v2\x10.varve.v1.SchemeR\aschemes\x12#\n" +
 	"\rtoo_few_zones\x18\xe1\x01 \x01(\bR\vtooFewZones\x12\x19\n" +
-	"\aapplied\x18\xb7\x02 \x01(\x04R\aapplied\x12A\n" +
+	"\aapplied\x18\xb7\x02 \x01(\x04R\aapplied\x122\n" +
+	"\tfollowing\x18\xc3\x01 \x01(\v2\x13.varve.v1.FollowingR\tfollowing\x12A\n" +
 	"\x0elargest_holder\x18x \x01(\v2\x1a.varve.v1.OpenTransactionsR\rlargestHolderB\x0f\n" +
 	"\r_least_marginJ\x04\b\x03\x10\x04\"|\n" +
 	"\bFindCall\x12\x12\n" +
@@ -7348,7 +7629,7 @@ func file_namespacepb_commands_proto_rawDescGZIP() []byte {
 }
 
 var file_namespacepb_commands_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_namespacepb_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 71)
+var file_namespacepb_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 74)
 var file_namespacepb_commands_proto_goTypes = []any{
 	(Verdict)(0),                             // 0: varve.namespace.Verdict
 	(ListReferences_Of)(0),                   // 1: varve.namespace.ListReferences.Of
@@ -7386,103 +7667,108 @@ var file_namespacepb_commands_proto_goTypes = []any{
 	(*SourceRanges)(nil),                     // 33: varve.namespace.SourceRanges
 	(*Refusal)(nil),                          // 34: varve.namespace.Refusal
 	(*Query)(nil),                            // 35: varve.namespace.Query
-	(*Review)(nil),                           // 36: varve.namespace.Review
-	(*Reviewed)(nil),                         // 37: varve.namespace.Reviewed
-	(*CheckDate)(nil),                        // 38: varve.namespace.CheckDate
-	(*ListHeld)(nil),                         // 39: varve.namespace.ListHeld
-	(*Held)(nil),                             // 40: varve.namespace.Held
-	(*Locate)(nil),                           // 41: varve.namespace.Locate
-	(*LocateMany)(nil),                       // 42: varve.namespace.LocateMany
-	(*List)(nil),                             // 43: varve.namespace.List
-	(*Log)(nil),                              // 44: varve.namespace.Log
-	(*Diff)(nil),                             // 45: varve.namespace.Diff
-	(*Find)(nil),                             // 46: varve.namespace.Find
-	(*ListReferences)(nil),                   // 47: varve.namespace.ListReferences
-	(*References)(nil),                       // 48: varve.namespace.References
-	(*ListTransactions)(nil),                 // 49: varve.namespace.ListTransactions
-	(*Judge)(nil),                            // 50: varve.namespace.Judge
-	(*Survey)(nil),                           // 51: varve.namespace.Survey
-	(*PreviousCopies)(nil),                   // 52: varve.namespace.PreviousCopies
-	(*PackOffset)(nil),                       // 53: varve.namespace.PackOffset
-	(*Weak)(nil),                             // 54: varve.namespace.Weak
-	(*Recodable)(nil),                        // 55: varve.namespace.Recodable
-	(*Recodables)(nil),                       // 56: varve.namespace.Recodables
-	(*Inspect)(nil),                          // 57: varve.namespace.Inspect
-	(*Inspection)(nil),                       // 58: varve.namespace.Inspection
-	(*Need)(nil),                             // 59: varve.namespace.Need
-	(*TakeInventory)(nil),                    // 60: varve.namespace.TakeInventory
-	(*Inventory)(nil),                        // 61: varve.namespace.Inventory
-	(*Inventories)(nil),                      // 62: varve.namespace.Inventories
-	(*Describe)(nil),                         // 63: varve.namespace.Describe
-	(*ListSnapshots)(nil),                    // 64: varve.namespace.ListSnapshots
-	(*Census)(nil),                           // 65: varve.namespace.Census
-	(*Answer)(nil),                           // 66: varve.namespace.Answer
-	(*Located)(nil),                          // 67: varve.namespace.Located
-	(*Counted)(nil),                          // 68: varve.namespace.Counted
-	(*FindCall)(nil),                         // 69: varve.namespace.FindCall
-	(*Review_Guard)(nil),                     // 70: varve.namespace.Review.Guard
-	(*PreviousCopies_Found)(nil),             // 71: varve.namespace.PreviousCopies.Found
-	nil,                                      // 72: varve.namespace.Inspection.CountsEntry
-	nil,                                      // 73: varve.namespace.TakeInventory.CheckedEntry
-	(*varvepb.Settings)(nil),                 // 74: varve.v1.Settings
-	(*varvepb.RequestId)(nil),                // 75: varve.v1.RequestId
-	(*varvepb.Recovery)(nil),                 // 76: varve.v1.Recovery
-	(*Turn)(nil),                             // 77: varve.namespace.Turn
-	(*blockpb.Pack)(nil),                     // 78: varve.block.Pack
-	(*varvepb.CommitOptions)(nil),            // 79: varve.v1.CommitOptions
-	(*varvepb.Error)(nil),                    // 80: varve.v1.Error
-	(*Attempt)(nil),                          // 81: varve.namespace.Attempt
-	(*varvepb.ImportRequest)(nil),            // 82: varve.v1.ImportRequest
-	(Transaction_Kind)(0),                    // 83: varve.namespace.Transaction.Kind
-	(*Upload)(nil),                           // 84: varve.namespace.Upload
-	(*blockpb.PackId)(nil),                   // 85: varve.block.PackId
-	(*blockpb.Shard)(nil),                    // 86: varve.block.Shard
-	(*varvepb.Change)(nil),                   // 87: varve.v1.Change
-	(*blockpb.Block)(nil),                    // 88: varve.block.Block
-	(*Object)(nil),                           // 89: varve.namespace.Object
-	(Reuse)(0),                               // 90: varve.namespace.Reuse
-	(*Store)(nil),                            // 91: varve.namespace.Store
-	(*varvepb.Outcome)(nil),                  // 92: varve.v1.Outcome
-	(*Lease)(nil),                            // 93: varve.namespace.Lease
-	(*Header)(nil),                           // 94: varve.namespace.Header
-	(*varvepb.Scheme)(nil),                   // 95: varve.v1.Scheme
-	(*varvepb.ListLostRequest)(nil),          // 96: varve.v1.ListLostRequest
-	(*ListObjects)(nil),                      // 97: varve.namespace.ListObjects
-	(*ListParts)(nil),                        // 98: varve.namespace.ListParts
-	(*ListUploads)(nil),                      // 99: varve.namespace.ListUploads
-	(*varvepb.FeedRequest)(nil),              // 100: varve.v1.FeedRequest
-	(*varvepb.FeedKeysRequest)(nil),          // 101: varve.v1.FeedKeysRequest
-	(*varvepb.MeasureHistoryRequest)(nil),    // 102: varve.v1.MeasureHistoryRequest
-	(*StagedCommit)(nil),                     // 103: varve.namespace.StagedCommit
-	(*varvepb.Contested)(nil),                // 104: varve.v1.Contested
-	(Detail)(0),                              // 105: varve.namespace.Detail
-	(*varvepb.ListResponse)(nil),             // 106: varve.v1.ListResponse
-	(*varvepb.Namespace)(nil),                // 107: varve.v1.Namespace
-	(*varvepb.ListSnapshotsResponse)(nil),    // 108: varve.v1.ListSnapshotsResponse
-	(*varvepb.LogResponse)(nil),              // 109: varve.v1.LogResponse
-	(*varvepb.DiffResponse)(nil),             // 110: varve.v1.DiffResponse
-	(*varvepb.ListTransactionsResponse)(nil), // 111: varve.v1.ListTransactionsResponse
-	(*blockpb.Place)(nil),                    // 112: varve.block.Place
-	(*varvepb.ListLostResponse)(nil),         // 113: varve.v1.ListLostResponse
-	(*Listing)(nil),                          // 114: varve.namespace.Listing
-	(*Key)(nil),                              // 115: varve.namespace.Key
-	(*varvepb.FeedResponse)(nil),             // 116: varve.v1.FeedResponse
-	(*varvepb.UsedKeys)(nil),                 // 117: varve.v1.UsedKeys
-	(*varvepb.MeasureHistoryResponse)(nil),   // 118: varve.v1.MeasureHistoryResponse
-	(*varvepb.File)(nil),                     // 119: varve.v1.File
-	(*varvepb.OpenTransactions)(nil),         // 120: varve.v1.OpenTransactions
+	(*AskNews)(nil),                          // 36: varve.namespace.AskNews
+	(*News)(nil),                             // 37: varve.namespace.News
+	(*NewVersion)(nil),                       // 38: varve.namespace.NewVersion
+	(*Review)(nil),                           // 39: varve.namespace.Review
+	(*Reviewed)(nil),                         // 40: varve.namespace.Reviewed
+	(*CheckDate)(nil),                        // 41: varve.namespace.CheckDate
+	(*ListHeld)(nil),                         // 42: varve.namespace.ListHeld
+	(*Held)(nil),                             // 43: varve.namespace.Held
+	(*Locate)(nil),                           // 44: varve.namespace.Locate
+	(*LocateMany)(nil),                       // 45: varve.namespace.LocateMany
+	(*List)(nil),                             // 46: varve.namespace.List
+	(*Log)(nil),                              // 47: varve.namespace.Log
+	(*Diff)(nil),                             // 48: varve.namespace.Diff
+	(*Find)(nil),                             // 49: varve.namespace.Find
+	(*ListReferences)(nil),                   // 50: varve.namespace.ListReferences
+	(*References)(nil),                       // 51: varve.namespace.References
+	(*ListTransactions)(nil),                 // 52: varve.namespace.ListTransactions
+	(*Judge)(nil),                            // 53: varve.namespace.Judge
+	(*Survey)(nil),                           // 54: varve.namespace.Survey
+	(*PreviousCopies)(nil),                   // 55: varve.namespace.PreviousCopies
+	(*PackOffset)(nil),                       // 56: varve.namespace.PackOffset
+	(*Weak)(nil),                             // 57: varve.namespace.Weak
+	(*Recodable)(nil),                        // 58: varve.namespace.Recodable
+	(*Recodables)(nil),                       // 59: varve.namespace.Recodables
+	(*Inspect)(nil),                          // 60: varve.namespace.Inspect
+	(*Inspection)(nil),                       // 61: varve.namespace.Inspection
+	(*Need)(nil),                             // 62: varve.namespace.Need
+	(*TakeInventory)(nil),                    // 63: varve.namespace.TakeInventory
+	(*Inventory)(nil),                        // 64: varve.namespace.Inventory
+	(*Inventories)(nil),                      // 65: varve.namespace.Inventories
+	(*Describe)(nil),                         // 66: varve.namespace.Describe
+	(*ListSnapshots)(nil),                    // 67: varve.namespace.ListSnapshots
+	(*Census)(nil),                           // 68: varve.namespace.Census
+	(*Answer)(nil),                           // 69: varve.namespace.Answer
+	(*Located)(nil),                          // 70: varve.namespace.Located
+	(*Counted)(nil),                          // 71: varve.namespace.Counted
+	(*FindCall)(nil),                         // 72: varve.namespace.FindCall
+	(*Review_Guard)(nil),                     // 73: varve.namespace.Review.Guard
+	(*PreviousCopies_Found)(nil),             // 74: varve.namespace.PreviousCopies.Found
+	nil,                                      // 75: varve.namespace.Inspection.CountsEntry
+	nil,                                      // 76: varve.namespace.TakeInventory.CheckedEntry
+	(*varvepb.Settings)(nil),                 // 77: varve.v1.Settings
+	(*varvepb.RequestId)(nil),                // 78: varve.v1.RequestId
+	(*varvepb.Recovery)(nil),                 // 79: varve.v1.Recovery
+	(*Turn)(nil),                             // 80: varve.namespace.Turn
+	(*blockpb.Pack)(nil),                     // 81: varve.block.Pack
+	(*varvepb.CommitOptions)(nil),            // 82: varve.v1.CommitOptions
+	(*varvepb.Error)(nil),                    // 83: varve.v1.Error
+	(*Attempt)(nil),                          // 84: varve.namespace.Attempt
+	(*varvepb.ImportRequest)(nil),            // 85: varve.v1.ImportRequest
+	(Transaction_Kind)(0),                    // 86: varve.namespace.Transaction.Kind
+	(*Upload)(nil),                           // 87: varve.namespace.Upload
+	(*blockpb.PackId)(nil),                   // 88: varve.block.PackId
+	(*blockpb.Shard)(nil),                    // 89: varve.block.Shard
+	(*varvepb.Change)(nil),                   // 90: varve.v1.Change
+	(*blockpb.Block)(nil),                    // 91: varve.block.Block
+	(*Object)(nil),                           // 92: varve.namespace.Object
+	(Reuse)(0),                               // 93: varve.namespace.Reuse
+	(*Store)(nil),                            // 94: varve.namespace.Store
+	(*varvepb.Outcome)(nil),                  // 95: varve.v1.Outcome
+	(*Lease)(nil),                            // 96: varve.namespace.Lease
+	(*Header)(nil),                           // 97: varve.namespace.Header
+	(*varvepb.Scheme)(nil),                   // 98: varve.v1.Scheme
+	(*varvepb.ListLostRequest)(nil),          // 99: varve.v1.ListLostRequest
+	(*ListObjects)(nil),                      // 100: varve.namespace.ListObjects
+	(*ListParts)(nil),                        // 101: varve.namespace.ListParts
+	(*ListUploads)(nil),                      // 102: varve.namespace.ListUploads
+	(*varvepb.FeedRequest)(nil),              // 103: varve.v1.FeedRequest
+	(*varvepb.FeedKeysRequest)(nil),          // 104: varve.v1.FeedKeysRequest
+	(*varvepb.MeasureHistoryRequest)(nil),    // 105: varve.v1.MeasureHistoryRequest
+	(*varvepb.WatchedVersion)(nil),           // 106: varve.v1.WatchedVersion
+	(*StagedCommit)(nil),                     // 107: varve.namespace.StagedCommit
+	(*varvepb.Contested)(nil),                // 108: varve.v1.Contested
+	(Detail)(0),                              // 109: varve.namespace.Detail
+	(*varvepb.ListResponse)(nil),             // 110: varve.v1.ListResponse
+	(*varvepb.Namespace)(nil),                // 111: varve.v1.Namespace
+	(*varvepb.ListSnapshotsResponse)(nil),    // 112: varve.v1.ListSnapshotsResponse
+	(*varvepb.LogResponse)(nil),              // 113: varve.v1.LogResponse
+	(*varvepb.DiffResponse)(nil),             // 114: varve.v1.DiffResponse
+	(*varvepb.ListTransactionsResponse)(nil), // 115: varve.v1.ListTransactionsResponse
+	(*blockpb.Place)(nil),                    // 116: varve.block.Place
+	(*varvepb.ListLostResponse)(nil),         // 117: varve.v1.ListLostResponse
+	(*Listing)(nil),                          // 118: varve.namespace.Listing
+	(*Key)(nil),                              // 119: varve.namespace.Key
+	(*varvepb.FeedResponse)(nil),             // 120: varve.v1.FeedResponse
+	(*varvepb.UsedKeys)(nil),                 // 121: varve.v1.UsedKeys
+	(*varvepb.MeasureHistoryResponse)(nil),   // 122: varve.v1.MeasureHistoryResponse
+	(*varvepb.File)(nil),                     // 123: varve.v1.File
+	(*varvepb.Following)(nil),                // 124: varve.v1.Following
+	(*varvepb.OpenTransactions)(nil),         // 125: varve.v1.OpenTransactions
 }
 var file_namespacepb_commands_proto_depIdxs = []int32{
-	74,  // 0: varve.namespace.Entry.first_settings:type_name -> varve.v1.Settings
-	75,  // 1: varve.namespace.Command.request:type_name -> varve.v1.RequestId
+	77,  // 0: varve.namespace.Entry.first_settings:type_name -> varve.v1.Settings
+	78,  // 1: varve.namespace.Command.request:type_name -> varve.v1.RequestId
 	28,  // 2: varve.namespace.Command.also_reserve:type_name -> varve.namespace.Reserve
 	29,  // 3: varve.namespace.Command.also_end:type_name -> varve.namespace.EndLease
-	74,  // 4: varve.namespace.Command.if_retention:type_name -> varve.v1.Settings
+	77,  // 4: varve.namespace.Command.if_retention:type_name -> varve.v1.Settings
 	5,   // 5: varve.namespace.Command.commit:type_name -> varve.namespace.Commit
 	23,  // 6: varve.namespace.Command.settle:type_name -> varve.namespace.Settle
 	26,  // 7: varve.namespace.Command.create_snapshot:type_name -> varve.namespace.CreateSnapshot
 	27,  // 8: varve.namespace.Command.delete_snapshot:type_name -> varve.namespace.DeleteSnapshot
-	74,  // 9: varve.namespace.Command.configure:type_name -> varve.v1.Settings
+	77,  // 9: varve.namespace.Command.configure:type_name -> varve.v1.Settings
 	9,   // 10: varve.namespace.Command.commit_transaction:type_name -> varve.namespace.CommitTransaction
 	7,   // 11: varve.namespace.Command.import:type_name -> varve.namespace.Import
 	8,   // 12: varve.namespace.Command.begin:type_name -> varve.namespace.Begin
@@ -7502,156 +7788,161 @@ var file_namespacepb_commands_proto_depIdxs = []int32{
 	20,  // 26: varve.namespace.Command.release_copies:type_name -> varve.namespace.ReleaseCopies
 	10,  // 27: varve.namespace.Command.verification:type_name -> varve.namespace.Verification
 	24,  // 28: varve.namespace.Command.note_backup:type_name -> varve.namespace.NoteBackup
-	76,  // 29: varve.namespace.Command.begin_era:type_name -> varve.v1.Recovery
-	77,  // 30: varve.namespace.Command.fence:type_name -> varve.namespace.Turn
+	79,  // 29: varve.namespace.Command.begin_era:type_name -> varve.v1.Recovery
+	80,  // 30: varve.namespace.Command.fence:type_name -> varve.namespace.Turn
 	6,   // 31: varve.namespace.Command.batch:type_name -> varve.namespace.Batch
 	22,  // 32: varve.namespace.Commit.changes:type_name -> varve.namespace.Change
-	78,  // 33: varve.namespace.Commit.packs:type_name -> varve.block.Pack
-	79,  // 34: varve.namespace.Commit.options:type_name -> varve.v1.CommitOptions
-	80,  // 35: varve.namespace.Commit.unconfirmed:type_name -> varve.v1.Error
-	81,  // 36: varve.namespace.Commit.attempt:type_name -> varve.namespace.Attempt
-	78,  // 37: varve.namespace.Batch.packs:type_name -> varve.block.Pack
+	81,  // 33: varve.namespace.Commit.packs:type_name -> varve.block.Pack
+	82,  // 34: varve.namespace.Commit.options:type_name -> varve.v1.CommitOptions
+	83,  // 35: varve.namespace.Commit.unconfirmed:type_name -> varve.v1.Error
+	84,  // 36: varve.namespace.Commit.attempt:type_name -> varve.namespace.Attempt
+	81,  // 37: varve.namespace.Batch.packs:type_name -> varve.block.Pack
 	4,   // 38: varve.namespace.Batch.commands:type_name -> varve.namespace.Command
-	82,  // 39: varve.namespace.Import.request:type_name -> varve.v1.ImportRequest
-	80,  // 40: varve.namespace.Import.unconfirmed:type_name -> varve.v1.Error
-	83,  // 41: varve.namespace.Begin.kind:type_name -> varve.namespace.Transaction.Kind
-	84,  // 42: varve.namespace.Begin.upload:type_name -> varve.namespace.Upload
-	77,  // 43: varve.namespace.Begin.turn:type_name -> varve.namespace.Turn
-	79,  // 44: varve.namespace.CommitTransaction.options:type_name -> varve.v1.CommitOptions
-	80,  // 45: varve.namespace.CommitTransaction.unconfirmed:type_name -> varve.v1.Error
-	80,  // 46: varve.namespace.Verification.unconfirmed:type_name -> varve.v1.Error
-	78,  // 47: varve.namespace.Swap.packs:type_name -> varve.block.Pack
-	85,  // 48: varve.namespace.Swap.from:type_name -> varve.block.PackId
+	85,  // 39: varve.namespace.Import.request:type_name -> varve.v1.ImportRequest
+	83,  // 40: varve.namespace.Import.unconfirmed:type_name -> varve.v1.Error
+	86,  // 41: varve.namespace.Begin.kind:type_name -> varve.namespace.Transaction.Kind
+	87,  // 42: varve.namespace.Begin.upload:type_name -> varve.namespace.Upload
+	80,  // 43: varve.namespace.Begin.turn:type_name -> varve.namespace.Turn
+	82,  // 44: varve.namespace.CommitTransaction.options:type_name -> varve.v1.CommitOptions
+	83,  // 45: varve.namespace.CommitTransaction.unconfirmed:type_name -> varve.v1.Error
+	83,  // 46: varve.namespace.Verification.unconfirmed:type_name -> varve.v1.Error
+	81,  // 47: varve.namespace.Swap.packs:type_name -> varve.block.Pack
+	88,  // 48: varve.namespace.Swap.from:type_name -> varve.block.PackId
 	16,  // 49: varve.namespace.Repair.replacements:type_name -> varve.namespace.Replacement
-	85,  // 50: varve.namespace.Replacement.pack:type_name -> varve.block.PackId
-	86,  // 51: varve.namespace.Replacement.old:type_name -> varve.block.Shard
-	86,  // 52: varve.namespace.Replacement.new:type_name -> varve.block.Shard
-	61,  // 53: varve.namespace.Checked.stores:type_name -> varve.namespace.Inventory
-	87,  // 54: varve.namespace.Change.change:type_name -> varve.v1.Change
-	88,  // 55: varve.namespace.Change.blocks:type_name -> varve.block.Block
-	89,  // 56: varve.namespace.Change.object:type_name -> varve.namespace.Object
-	90,  // 57: varve.namespace.Change.reuse:type_name -> varve.namespace.Reuse
-	91,  // 58: varve.namespace.TellStores.stores:type_name -> varve.namespace.Store
-	77,  // 59: varve.namespace.Seal.turn:type_name -> varve.namespace.Turn
-	80,  // 60: varve.namespace.Result.error:type_name -> varve.v1.Error
-	92,  // 61: varve.namespace.Result.outcome:type_name -> varve.v1.Outcome
+	88,  // 50: varve.namespace.Replacement.pack:type_name -> varve.block.PackId
+	89,  // 51: varve.namespace.Replacement.old:type_name -> varve.block.Shard
+	89,  // 52: varve.namespace.Replacement.new:type_name -> varve.block.Shard
+	64,  // 53: varve.namespace.Checked.stores:type_name -> varve.namespace.Inventory
+	90,  // 54: varve.namespace.Change.change:type_name -> varve.v1.Change
+	91,  // 55: varve.namespace.Change.blocks:type_name -> varve.block.Block
+	92,  // 56: varve.namespace.Change.object:type_name -> varve.namespace.Object
+	93,  // 57: varve.namespace.Change.reuse:type_name -> varve.namespace.Reuse
+	94,  // 58: varve.namespace.TellStores.stores:type_name -> varve.namespace.Store
+	80,  // 59: varve.namespace.Seal.turn:type_name -> varve.namespace.Turn
+	83,  // 60: varve.namespace.Result.error:type_name -> varve.v1.Error
+	95,  // 61: varve.namespace.Result.outcome:type_name -> varve.v1.Outcome
 	34,  // 62: varve.namespace.Result.refusals:type_name -> varve.namespace.Refusal
 	33,  // 63: varve.namespace.Result.sources:type_name -> varve.namespace.SourceRanges
 	32,  // 64: varve.namespace.Result.reserved:type_name -> varve.namespace.Result
-	93,  // 65: varve.namespace.Result.lease:type_name -> varve.namespace.Lease
-	94,  // 66: varve.namespace.Result.header:type_name -> varve.namespace.Header
+	96,  // 65: varve.namespace.Result.lease:type_name -> varve.namespace.Lease
+	97,  // 66: varve.namespace.Result.header:type_name -> varve.namespace.Header
 	32,  // 67: varve.namespace.Result.results:type_name -> varve.namespace.Result
 	25,  // 68: varve.namespace.Result.awaited:type_name -> varve.namespace.Awaited
-	78,  // 69: varve.namespace.SourceRanges.packs:type_name -> varve.block.Pack
-	95,  // 70: varve.namespace.Refusal.scheme:type_name -> varve.v1.Scheme
-	41,  // 71: varve.namespace.Query.locate:type_name -> varve.namespace.Locate
-	43,  // 72: varve.namespace.Query.list:type_name -> varve.namespace.List
-	63,  // 73: varve.namespace.Query.describe:type_name -> varve.namespace.Describe
-	64,  // 74: varve.namespace.Query.list_snapshots:type_name -> varve.namespace.ListSnapshots
-	65,  // 75: varve.namespace.Query.census:type_name -> varve.namespace.Census
-	44,  // 76: varve.namespace.Query.log:type_name -> varve.namespace.Log
-	45,  // 77: varve.namespace.Query.diff:type_name -> varve.namespace.Diff
-	46,  // 78: varve.namespace.Query.find:type_name -> varve.namespace.Find
-	49,  // 79: varve.namespace.Query.list_transactions:type_name -> varve.namespace.ListTransactions
-	50,  // 80: varve.namespace.Query.judge:type_name -> varve.namespace.Judge
-	51,  // 81: varve.namespace.Query.survey:type_name -> varve.namespace.Survey
-	57,  // 82: varve.namespace.Query.inspect:type_name -> varve.namespace.Inspect
-	60,  // 83: varve.namespace.Query.take_inventory:type_name -> varve.namespace.TakeInventory
-	96,  // 84: varve.namespace.Query.list_lost:type_name -> varve.v1.ListLostRequest
-	97,  // 85: varve.namespace.Query.list_objects:type_name -> varve.namespace.ListObjects
-	98,  // 86: varve.namespace.Query.list_parts:type_name -> varve.namespace.ListParts
-	99,  // 87: varve.namespace.Query.list_uploads:type_name -> varve.namespace.ListUploads
-	39,  // 88: varve.namespace.Query.list_held:type_name -> varve.namespace.ListHeld
-	47,  // 89: varve.namespace.Query.list_references:type_name -> varve.namespace.ListReferences
-	69,  // 90: varve.namespace.Query.find_call:type_name -> varve.namespace.FindCall
-	38,  // 91: varve.namespace.Query.check_date:type_name -> varve.namespace.CheckDate
-	42,  // 92: varve.namespace.Query.locate_many:type_name -> varve.namespace.LocateMany
-	100, // 93: varve.namespace.Query.feed:type_name -> varve.v1.FeedRequest
-	101, // 94: varve.namespace.Query.feed_keys:type_name -> varve.v1.FeedKeysRequest
-	36,  // 95: varve.namespace.Query.review:type_name -> varve.namespace.Review
-	102, // 96: varve.namespace.Query.measure_history:type_name -> varve.v1.MeasureHistoryRequest
-	103, // 97: varve.namespace.Review.check:type_name -> varve.namespace.StagedCommit
-	70,  // 98: varve.namespace.Review.guards:type_name -> varve.namespace.Review.Guard
-	104, // 99: varve.namespace.Reviewed.contested:type_name -> varve.v1.Contested
-	36,  // 100: varve.namespace.Reviewed.next:type_name -> varve.namespace.Review
-	78,  // 101: varve.namespace.Held.packs:type_name -> varve.block.Pack
-	52,  // 102: varve.namespace.Held.previous_copies:type_name -> varve.namespace.PreviousCopies
-	105, // 103: varve.namespace.Locate.detail:type_name -> varve.namespace.Detail
-	41,  // 104: varve.namespace.LocateMany.files:type_name -> varve.namespace.Locate
-	88,  // 105: varve.namespace.Find.blocks:type_name -> varve.block.Block
-	1,   // 106: varve.namespace.ListReferences.of:type_name -> varve.namespace.ListReferences.Of
-	22,  // 107: varve.namespace.ListReferences.changes:type_name -> varve.namespace.Change
-	75,  // 108: varve.namespace.ListReferences.request:type_name -> varve.v1.RequestId
-	85,  // 109: varve.namespace.ListReferences.from_pack:type_name -> varve.block.PackId
-	85,  // 110: varve.namespace.ListReferences.previous_copies_of:type_name -> varve.block.PackId
-	78,  // 111: varve.namespace.References.packs:type_name -> varve.block.Pack
-	22,  // 112: varve.namespace.References.jobs:type_name -> varve.namespace.Change
-	85,  // 113: varve.namespace.References.from_pack:type_name -> varve.block.PackId
-	78,  // 114: varve.namespace.References.previous_copies:type_name -> varve.block.Pack
-	85,  // 115: varve.namespace.Survey.skip:type_name -> varve.block.PackId
-	55,  // 116: varve.namespace.Survey.recodable:type_name -> varve.namespace.Recodable
-	53,  // 117: varve.namespace.Survey.weak:type_name -> varve.namespace.PackOffset
-	71,  // 118: varve.namespace.PreviousCopies.found:type_name -> varve.namespace.PreviousCopies.Found
-	78,  // 119: varve.namespace.PreviousCopies.successors:type_name -> varve.block.Pack
-	74,  // 120: varve.namespace.PreviousCopies.settings:type_name -> varve.v1.Settings
-	85,  // 121: varve.namespace.PackOffset.pack:type_name -> varve.block.PackId
-	95,  // 122: varve.namespace.Weak.schemes:type_name -> varve.v1.Scheme
-	53,  // 123: varve.namespace.Weak.next:type_name -> varve.namespace.PackOffset
-	74,  // 124: varve.namespace.Weak.settings:type_name -> varve.v1.Settings
-	85,  // 125: varve.namespace.Recodable.from_pack:type_name -> varve.block.PackId
-	85,  // 126: varve.namespace.Recodable.runt:type_name -> varve.block.PackId
-	74,  // 127: varve.namespace.Recodables.settings:type_name -> varve.v1.Settings
-	2,   // 128: varve.namespace.Inspect.settled:type_name -> varve.namespace.Inspect.Settled
-	59,  // 129: varve.namespace.Inspection.needs:type_name -> varve.namespace.Need
-	72,  // 130: varve.namespace.Inspection.counts:type_name -> varve.namespace.Inspection.CountsEntry
-	78,  // 131: varve.namespace.Need.pack:type_name -> varve.block.Pack
-	73,  // 132: varve.namespace.TakeInventory.checked:type_name -> varve.namespace.TakeInventory.CheckedEntry
-	61,  // 133: varve.namespace.Inventories.stores:type_name -> varve.namespace.Inventory
-	91,  // 134: varve.namespace.Census.stores:type_name -> varve.namespace.Store
-	80,  // 135: varve.namespace.Answer.error:type_name -> varve.v1.Error
-	67,  // 136: varve.namespace.Answer.located:type_name -> varve.namespace.Located
-	106, // 137: varve.namespace.Answer.listing:type_name -> varve.v1.ListResponse
-	107, // 138: varve.namespace.Answer.description:type_name -> varve.v1.Namespace
-	108, // 139: varve.namespace.Answer.snapshots:type_name -> varve.v1.ListSnapshotsResponse
-	68,  // 140: varve.namespace.Answer.counted:type_name -> varve.namespace.Counted
-	109, // 141: varve.namespace.Answer.log:type_name -> varve.v1.LogResponse
-	110, // 142: varve.namespace.Answer.diff:type_name -> varve.v1.DiffResponse
-	111, // 143: varve.namespace.Answer.transactions:type_name -> varve.v1.ListTransactionsResponse
-	0,   // 144: varve.namespace.Answer.verdicts:type_name -> varve.namespace.Verdict
-	52,  // 145: varve.namespace.Answer.previous_copies:type_name -> varve.namespace.PreviousCopies
-	112, // 146: varve.namespace.Answer.places:type_name -> varve.block.Place
-	58,  // 147: varve.namespace.Answer.inspection:type_name -> varve.namespace.Inspection
-	62,  // 148: varve.namespace.Answer.inventories:type_name -> varve.namespace.Inventories
-	113, // 149: varve.namespace.Answer.lost:type_name -> varve.v1.ListLostResponse
-	56,  // 150: varve.namespace.Answer.recodables:type_name -> varve.namespace.Recodables
-	114, // 151: varve.namespace.Answer.objects:type_name -> varve.namespace.Listing
-	54,  // 152: varve.namespace.Answer.weak:type_name -> varve.namespace.Weak
-	40,  // 153: varve.namespace.Answer.held:type_name -> varve.namespace.Held
-	48,  // 154: varve.namespace.Answer.references:type_name -> varve.namespace.References
-	115, // 155: varve.namespace.Answer.call:type_name -> varve.namespace.Key
-	67,  // 156: varve.namespace.Answer.many:type_name -> varve.namespace.Located
-	25,  // 157: varve.namespace.Answer.awaited:type_name -> varve.namespace.Awaited
-	116, // 158: varve.namespace.Answer.feed:type_name -> varve.v1.FeedResponse
-	117, // 159: varve.namespace.Answer.used_keys:type_name -> varve.v1.UsedKeys
-	37,  // 160: varve.namespace.Answer.reviewed:type_name -> varve.namespace.Reviewed
-	118, // 161: varve.namespace.Answer.history:type_name -> varve.v1.MeasureHistoryResponse
-	119, // 162: varve.namespace.Located.file:type_name -> varve.v1.File
-	112, // 163: varve.namespace.Located.places:type_name -> varve.block.Place
-	89,  // 164: varve.namespace.Located.object:type_name -> varve.namespace.Object
-	88,  // 165: varve.namespace.Located.blocks:type_name -> varve.block.Block
-	112, // 166: varve.namespace.Located.previous_copies:type_name -> varve.block.Place
-	80,  // 167: varve.namespace.Located.error:type_name -> varve.v1.Error
-	95,  // 168: varve.namespace.Counted.held_widest:type_name -> varve.v1.Scheme
-	74,  // 169: varve.namespace.Counted.settings:type_name -> varve.v1.Settings
-	95,  // 170: varve.namespace.Counted.schemes:type_name -> varve.v1.Scheme
-	120, // 171: varve.namespace.Counted.largest_holder:type_name -> varve.v1.OpenTransactions
-	81,  // 172: varve.namespace.FindCall.attempt:type_name -> varve.namespace.Attempt
-	112, // 173: varve.namespace.PreviousCopies.Found.places:type_name -> varve.block.Place
-	174, // [174:174] is the sub-list for method output_type
-	174, // [174:174] is the sub-list for method input_type
-	174, // [174:174] is the sub-list for extension type_name
-	174, // [174:174] is the sub-list for extension extendee
-	0,   // [0:174] is the sub-list for field type_name
+	81,  // 69: varve.namespace.SourceRanges.packs:type_name -> varve.block.Pack
+	98,  // 70: varve.namespace.Refusal.scheme:type_name -> varve.v1.Scheme
+	44,  // 71: varve.namespace.Query.locate:type_name -> varve.namespace.Locate
+	46,  // 72: varve.namespace.Query.list:type_name -> varve.namespace.List
+	66,  // 73: varve.namespace.Query.describe:type_name -> varve.namespace.Describe
+	67,  // 74: varve.namespace.Query.list_snapshots:type_name -> varve.namespace.ListSnapshots
+	68,  // 75: varve.namespace.Query.census:type_name -> varve.namespace.Census
+	47,  // 76: varve.namespace.Query.log:type_name -> varve.namespace.Log
+	48,  // 77: varve.namespace.Query.diff:type_name -> varve.namespace.Diff
+	49,  // 78: varve.namespace.Query.find:type_name -> varve.namespace.Find
+	52,  // 79: varve.namespace.Query.list_transactions:type_name -> varve.namespace.ListTransactions
+	53,  // 80: varve.namespace.Query.judge:type_name -> varve.namespace.Judge
+	54,  // 81: varve.namespace.Query.survey:type_name -> varve.namespace.Survey
+	60,  // 82: varve.namespace.Query.inspect:type_name -> varve.namespace.Inspect
+	63,  // 83: varve.namespace.Query.take_inventory:type_name -> varve.namespace.TakeInventory
+	99,  // 84: varve.namespace.Query.list_lost:type_name -> varve.v1.ListLostRequest
+	100, // 85: varve.namespace.Query.list_objects:type_name -> varve.namespace.ListObjects
+	101, // 86: varve.namespace.Query.list_parts:type_name -> varve.namespace.ListParts
+	102, // 87: varve.namespace.Query.list_uploads:type_name -> varve.namespace.ListUploads
+	42,  // 88: varve.namespace.Query.list_held:type_name -> varve.namespace.ListHeld
+	50,  // 89: varve.namespace.Query.list_references:type_name -> varve.namespace.ListReferences
+	72,  // 90: varve.namespace.Query.find_call:type_name -> varve.namespace.FindCall
+	41,  // 91: varve.namespace.Query.check_date:type_name -> varve.namespace.CheckDate
+	45,  // 92: varve.namespace.Query.locate_many:type_name -> varve.namespace.LocateMany
+	103, // 93: varve.namespace.Query.feed:type_name -> varve.v1.FeedRequest
+	104, // 94: varve.namespace.Query.feed_keys:type_name -> varve.v1.FeedKeysRequest
+	39,  // 95: varve.namespace.Query.review:type_name -> varve.namespace.Review
+	105, // 96: varve.namespace.Query.measure_history:type_name -> varve.v1.MeasureHistoryRequest
+	36,  // 97: varve.namespace.Query.news:type_name -> varve.namespace.AskNews
+	38,  // 98: varve.namespace.News.versions:type_name -> varve.namespace.NewVersion
+	106, // 99: varve.namespace.NewVersion.watched:type_name -> varve.v1.WatchedVersion
+	107, // 100: varve.namespace.Review.check:type_name -> varve.namespace.StagedCommit
+	73,  // 101: varve.namespace.Review.guards:type_name -> varve.namespace.Review.Guard
+	108, // 102: varve.namespace.Reviewed.contested:type_name -> varve.v1.Contested
+	39,  // 103: varve.namespace.Reviewed.next:type_name -> varve.namespace.Review
+	81,  // 104: varve.namespace.Held.packs:type_name -> varve.block.Pack
+	55,  // 105: varve.namespace.Held.previous_copies:type_name -> varve.namespace.PreviousCopies
+	109, // 106: varve.namespace.Locate.detail:type_name -> varve.namespace.Detail
+	44,  // 107: varve.namespace.LocateMany.files:type_name -> varve.namespace.Locate
+	91,  // 108: varve.namespace.Find.blocks:type_name -> varve.block.Block
+	1,   // 109: varve.namespace.ListReferences.of:type_name -> varve.namespace.ListReferences.Of
+	22,  // 110: varve.namespace.ListReferences.changes:type_name -> varve.namespace.Change
+	78,  // 111: varve.namespace.ListReferences.request:type_name -> varve.v1.RequestId
+	88,  // 112: varve.namespace.ListReferences.from_pack:type_name -> varve.block.PackId
+	88,  // 113: varve.namespace.ListReferences.previous_copies_of:type_name -> varve.block.PackId
+	81,  // 114: varve.namespace.References.packs:type_name -> varve.block.Pack
+	22,  // 115: varve.namespace.References.jobs:type_name -> varve.namespace.Change
+	88,  // 116: varve.namespace.References.from_pack:type_name -> varve.block.PackId
+	81,  // 117: varve.namespace.References.previous_copies:type_name -> varve.block.Pack
+	88,  // 118: varve.namespace.Survey.skip:type_name -> varve.block.PackId
+	58,  // 119: varve.namespace.Survey.recodable:type_name -> varve.namespace.Recodable
+	56,  // 120: varve.namespace.Survey.weak:type_name -> varve.namespace.PackOffset
+	74,  // 121: varve.namespace.PreviousCopies.found:type_name -> varve.namespace.PreviousCopies.Found
+	81,  // 122: varve.namespace.PreviousCopies.successors:type_name -> varve.block.Pack
+	77,  // 123: varve.namespace.PreviousCopies.settings:type_name -> varve.v1.Settings
+	88,  // 124: varve.namespace.PackOffset.pack:type_name -> varve.block.PackId
+	98,  // 125: varve.namespace.Weak.schemes:type_name -> varve.v1.Scheme
+	56,  // 126: varve.namespace.Weak.next:type_name -> varve.namespace.PackOffset
+	77,  // 127: varve.namespace.Weak.settings:type_name -> varve.v1.Settings
+	88,  // 128: varve.namespace.Recodable.from_pack:type_name -> varve.block.PackId
+	88,  // 129: varve.namespace.Recodable.runt:type_name -> varve.block.PackId
+	77,  // 130: varve.namespace.Recodables.settings:type_name -> varve.v1.Settings
+	2,   // 131: varve.namespace.Inspect.settled:type_name -> varve.namespace.Inspect.Settled
+	62,  // 132: varve.namespace.Inspection.needs:type_name -> varve.namespace.Need
+	75,  // 133: varve.namespace.Inspection.counts:type_name -> varve.namespace.Inspection.CountsEntry
+	81,  // 134: varve.namespace.Need.pack:type_name -> varve.block.Pack
+	76,  // 135: varve.namespace.TakeInventory.checked:type_name -> varve.namespace.TakeInventory.CheckedEntry
+	64,  // 136: varve.namespace.Inventories.stores:type_name -> varve.namespace.Inventory
+	94,  // 137: varve.namespace.Census.stores:type_name -> varve.namespace.Store
+	83,  // 138: varve.namespace.Answer.error:type_name -> varve.v1.Error
+	70,  // 139: varve.namespace.Answer.located:type_name -> varve.namespace.Located
+	110, // 140: varve.namespace.Answer.listing:type_name -> varve.v1.ListResponse
+	111, // 141: varve.namespace.Answer.description:type_name -> varve.v1.Namespace
+	112, // 142: varve.namespace.Answer.snapshots:type_name -> varve.v1.ListSnapshotsResponse
+	71,  // 143: varve.namespace.Answer.counted:type_name -> varve.namespace.Counted
+	113, // 144: varve.namespace.Answer.log:type_name -> varve.v1.LogResponse
+	114, // 145: varve.namespace.Answer.diff:type_name -> varve.v1.DiffResponse
+	115, // 146: varve.namespace.Answer.transactions:type_name -> varve.v1.ListTransactionsResponse
+	0,   // 147: varve.namespace.Answer.verdicts:type_name -> varve.namespace.Verdict
+	55,  // 148: varve.namespace.Answer.previous_copies:type_name -> varve.namespace.PreviousCopies
+	116, // 149: varve.namespace.Answer.places:type_name -> varve.block.Place
+	61,  // 150: varve.namespace.Answer.inspection:type_name -> varve.namespace.Inspection
+	65,  // 151: varve.namespace.Answer.inventories:type_name -> varve.namespace.Inventories
+	117, // 152: varve.namespace.Answer.lost:type_name -> varve.v1.ListLostResponse
+	59,  // 153: varve.namespace.Answer.recodables:type_name -> varve.namespace.Recodables
+	118, // 154: varve.namespace.Answer.objects:type_name -> varve.namespace.Listing
+	57,  // 155: varve.namespace.Answer.weak:type_name -> varve.namespace.Weak
+	43,  // 156: varve.namespace.Answer.held:type_name -> varve.namespace.Held
+	51,  // 157: varve.namespace.Answer.references:type_name -> varve.namespace.References
+	119, // 158: varve.namespace.Answer.call:type_name -> varve.namespace.Key
+	70,  // 159: varve.namespace.Answer.many:type_name -> varve.namespace.Located
+	25,  // 160: varve.namespace.Answer.awaited:type_name -> varve.namespace.Awaited
+	120, // 161: varve.namespace.Answer.feed:type_name -> varve.v1.FeedResponse
+	121, // 162: varve.namespace.Answer.used_keys:type_name -> varve.v1.UsedKeys
+	40,  // 163: varve.namespace.Answer.reviewed:type_name -> varve.namespace.Reviewed
+	122, // 164: varve.namespace.Answer.history:type_name -> varve.v1.MeasureHistoryResponse
+	37,  // 165: varve.namespace.Answer.news:type_name -> varve.namespace.News
+	123, // 166: varve.namespace.Located.file:type_name -> varve.v1.File
+	116, // 167: varve.namespace.Located.places:type_name -> varve.block.Place
+	92,  // 168: varve.namespace.Located.object:type_name -> varve.namespace.Object
+	91,  // 169: varve.namespace.Located.blocks:type_name -> varve.block.Block
+	116, // 170: varve.namespace.Located.previous_copies:type_name -> varve.block.Place
+	83,  // 171: varve.namespace.Located.error:type_name -> varve.v1.Error
+	98,  // 172: varve.namespace.Counted.held_widest:type_name -> varve.v1.Scheme
+	77,  // 173: varve.namespace.Counted.settings:type_name -> varve.v1.Settings
+	98,  // 174: varve.namespace.Counted.schemes:type_name -> varve.v1.Scheme
+	124, // 175: varve.namespace.Counted.following:type_name -> varve.v1.Following
+	125, // 176: varve.namespace.Counted.largest_holder:type_name -> varve.v1.OpenTransactions
+	84,  // 177: varve.namespace.FindCall.attempt:type_name -> varve.namespace.Attempt
+	116, // 178: varve.namespace.PreviousCopies.Found.places:type_name -> varve.block.Place
+	179, // [179:179] is the sub-list for method output_type
+	179, // [179:179] is the sub-list for method input_type
+	179, // [179:179] is the sub-list for extension type_name
+	179, // [179:179] is the sub-list for extension extendee
+	0,   // [0:179] is the sub-list for field type_name
 }
 
 func init() { file_namespacepb_commands_proto_init() }
@@ -7721,17 +8012,19 @@ func file_namespacepb_commands_proto_init() {
 		(*Query_FeedKeys)(nil),
 		(*Query_Review)(nil),
 		(*Query_MeasureHistory)(nil),
+		(*Query_News)(nil),
 	}
-	file_namespacepb_commands_proto_msgTypes[46].OneofWrappers = []any{}
-	file_namespacepb_commands_proto_msgTypes[48].OneofWrappers = []any{}
-	file_namespacepb_commands_proto_msgTypes[65].OneofWrappers = []any{}
+	file_namespacepb_commands_proto_msgTypes[33].OneofWrappers = []any{}
+	file_namespacepb_commands_proto_msgTypes[49].OneofWrappers = []any{}
+	file_namespacepb_commands_proto_msgTypes[51].OneofWrappers = []any{}
+	file_namespacepb_commands_proto_msgTypes[68].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_namespacepb_commands_proto_rawDesc), len(file_namespacepb_commands_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   71,
+			NumMessages:   74,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -198,6 +198,8 @@ type Header struct {
 	Mirror *varvepb.Mirror `protobuf:"bytes,270,opt,name=mirror,proto3" json:"mirror,omitempty"`
 	// How far into each later era its versions begin, if it was a mirror. Its source's then stay below them.
 	EraOffset uint64 `protobuf:"varint,271,opt,name=era_offset,json=eraOffset,proto3" json:"era_offset,omitempty"`
+	// The oldest base of the transactions that hold later versions, plus 1; 0 if there is none.
+	HeldFrom uint64 `protobuf:"varint,195,opt,name=held_from,json=heldFrom,proto3" json:"held_from,omitempty"`
 	// Rows of the index of deletions. Up to the next version, deletions that no row speaks of may have been forgotten anywhere.
 	NotedDeletions     uint64 `protobuf:"varint,46,opt,name=noted_deletions,json=notedDeletions,proto3" json:"noted_deletions,omitempty"`
 	DeletionsForgotten uint64 `protobuf:"varint,47,opt,name=deletions_forgotten,json=deletionsForgotten,proto3" json:"deletions_forgotten,omitempty"`
@@ -737,6 +739,13 @@ func (x *Header) GetMirror() *varvepb.Mirror {
 func (x *Header) GetEraOffset() uint64 {
 	if x != nil {
 		return x.EraOffset
+	}
+	return 0
+}
+
+func (x *Header) GetHeldFrom() uint64 {
+	if x != nil {
+		return x.HeldFrom
 	}
 	return 0
 }
@@ -1771,6 +1780,7 @@ type Version struct {
 	// Its changes, in the order of their paths. If there are none here, each has a row.
 	Listed    []*Changed `protobuf:"bytes,8,rep,name=listed,proto3" json:"listed,omitempty"`
 	Committer string     `protobuf:"bytes,12,opt,name=committer,proto3" json:"committer,omitempty"`
+	Labels    []string   `protobuf:"bytes,195,rep,name=labels,proto3" json:"labels,omitempty"`
 	// Only in a setback (see Header): the one before it, or 0.
 	PreviousSetback uint64 `protobuf:"varint,338,opt,name=previous_setback,json=previousSetback,proto3" json:"previous_setback,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -1854,6 +1864,13 @@ func (x *Version) GetCommitter() string {
 		return x.Committer
 	}
 	return ""
+}
+
+func (x *Version) GetLabels() []string {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
 }
 
 func (x *Version) GetPreviousSetback() uint64 {
@@ -1967,8 +1984,9 @@ type Snapshot struct {
 	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	UnixMs  int64                  `protobuf:"varint,2,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
 	// The row outlives the snapshot, so that the name is never used again.
-	Deleted         bool  `protobuf:"varint,3,opt,name=deleted,proto3" json:"deleted,omitempty"`
-	CommittedUnixMs int64 `protobuf:"varint,4,opt,name=committed_unix_ms,json=committedUnixMs,proto3" json:"committed_unix_ms,omitempty"`
+	Deleted         bool     `protobuf:"varint,3,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	CommittedUnixMs int64    `protobuf:"varint,4,opt,name=committed_unix_ms,json=committedUnixMs,proto3" json:"committed_unix_ms,omitempty"`
+	Labels          []string `protobuf:"bytes,195,rep,name=labels,proto3" json:"labels,omitempty"`
 	// The entry that made it, or else removed it. At level 0 it is not set.
 	ChangedIndex uint64 `protobuf:"varint,250,opt,name=changed_index,json=changedIndex,proto3" json:"changed_index,omitempty"`
 	// Set if it has only this folder. It then has a folder's pin, and does not keep its version.
@@ -2033,6 +2051,13 @@ func (x *Snapshot) GetCommittedUnixMs() int64 {
 		return x.CommittedUnixMs
 	}
 	return 0
+}
+
+func (x *Snapshot) GetLabels() []string {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
 }
 
 func (x *Snapshot) GetChangedIndex() uint64 {
@@ -2726,6 +2751,12 @@ type Transaction struct {
 	CountsAbsences bool `protobuf:"varint,832,opt,name=counts_absences,json=countsAbsences,proto3" json:"counts_absences,omitempty"`
 	// Set if it began at level 2, until they are too many.
 	Refusals *Refusals `protobuf:"bytes,833,opt,name=refusals,proto3" json:"refusals,omitempty"`
+	// These are as in the API.
+	HoldsLater    bool   `protobuf:"varint,195,opt,name=holds_later,json=holdsLater,proto3" json:"holds_later,omitempty"`
+	BroughtAsOf   uint64 `protobuf:"varint,196,opt,name=brought_as_of,json=broughtAsOf,proto3" json:"brought_as_of,omitempty"`
+	PartlyBrought bool   `protobuf:"varint,199,opt,name=partly_brought,json=partlyBrought,proto3" json:"partly_brought,omitempty"`
+	// From level 3 on: the name of the key that made a branch here.
+	Maker string `protobuf:"bytes,198,opt,name=maker,proto3" json:"maker,omitempty"`
 	// The folders' snapshots that it holds or that its jobs read. A hold of one has that first, and nothing in `pinned`.
 	PinnedFolders []*FolderPin `protobuf:"bytes,121,rep,name=pinned_folders,json=pinnedFolders,proto3" json:"pinned_folders,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3026,6 +3057,34 @@ func (x *Transaction) GetRefusals() *Refusals {
 		return x.Refusals
 	}
 	return nil
+}
+
+func (x *Transaction) GetHoldsLater() bool {
+	if x != nil {
+		return x.HoldsLater
+	}
+	return false
+}
+
+func (x *Transaction) GetBroughtAsOf() uint64 {
+	if x != nil {
+		return x.BroughtAsOf
+	}
+	return 0
+}
+
+func (x *Transaction) GetPartlyBrought() bool {
+	if x != nil {
+		return x.PartlyBrought
+	}
+	return false
+}
+
+func (x *Transaction) GetMaker() string {
+	if x != nil {
+		return x.Maker
+	}
+	return ""
 }
 
 func (x *Transaction) GetPinnedFolders() []*FolderPin {
@@ -4352,7 +4411,7 @@ var File_namespacepb_rows_proto protoreflect.FileDescriptor
 
 const file_namespacepb_rows_proto_rawDesc = "" +
 	"\n" +
-	"\x16namespacepb/rows.proto\x12\x0fvarve.namespace\x1a\x13blockpb/block.proto\x1a\x19namespacepb/objects.proto\x1a\x13varvepb/varve.proto\"\x95\x16\n" +
+	"\x16namespacepb/rows.proto\x12\x0fvarve.namespace\x1a\x13blockpb/block.proto\x1a\x19namespacepb/objects.proto\x1a\x13varvepb/varve.proto\"\xb3\x16\n" +
 	"\x06Header\x12\x19\n" +
 	"\aretried\x18\xab\x04 \x01(\fR\aretried\x12\x12\n" +
 	"\x04head\x18\x01 \x01(\x04R\x04head\x12\x16\n" +
@@ -4436,7 +4495,8 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\rkeepers_index\x18\xfd\x01 \x01(\x04R\fkeepersIndex\x12)\n" +
 	"\x06mirror\x18\x8e\x02 \x01(\v2\x10.varve.v1.MirrorR\x06mirror\x12\x1e\n" +
 	"\n" +
-	"era_offset\x18\x8f\x02 \x01(\x04R\teraOffset\x12'\n" +
+	"era_offset\x18\x8f\x02 \x01(\x04R\teraOffset\x12\x1c\n" +
+	"\theld_from\x18\xc3\x01 \x01(\x04R\bheldFrom\x12'\n" +
 	"\x0fnoted_deletions\x18. \x01(\x04R\x0enotedDeletions\x12/\n" +
 	"\x13deletions_forgotten\x18/ \x01(\x04R\x12deletionsForgotten\x125\n" +
 	"\bthinning\x18x \x01(\v2\x19.varve.namespace.ThinningR\bthinningB\x12\n" +
@@ -4532,7 +4592,7 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\x06blocks\x18\x01 \x03(\v2\x12.varve.block.BlockR\x06blocks\"\\\n" +
 	"\aHistory\x12\x1b\n" +
 	"\tlogged_ms\x18\x01 \x01(\x04R\bloggedMs\x124\n" +
-	"\bversions\x18\x02 \x03(\v2\x18.varve.namespace.VersionR\bversions\"\x9d\x02\n" +
+	"\bversions\x18\x02 \x03(\v2\x18.varve.namespace.VersionR\bversions\"\xb6\x02\n" +
 	"\aVersion\x12\x17\n" +
 	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\x12\x18\n" +
 	"\amessage\x18\x03 \x01(\tR\amessage\x12\x16\n" +
@@ -4540,7 +4600,8 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\achanges\x18\x06 \x01(\x04R\achanges\x12%\n" +
 	"\x0echanges_before\x18\a \x01(\x04R\rchangesBefore\x120\n" +
 	"\x06listed\x18\b \x03(\v2\x18.varve.namespace.ChangedR\x06listed\x12\x1c\n" +
-	"\tcommitter\x18\f \x01(\tR\tcommitter\x12*\n" +
+	"\tcommitter\x18\f \x01(\tR\tcommitter\x12\x17\n" +
+	"\x06labels\x18\xc3\x01 \x03(\tR\x06labels\x12*\n" +
 	"\x10previous_setback\x18\xd2\x02 \x01(\x04R\x0fpreviousSetbackJ\x04\b\x02\x10\x03J\x04\b\x04\x10\x05\"\xa7\x01\n" +
 	"\aChanged\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x18\n" +
@@ -4549,12 +4610,13 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\x04size\x18\x04 \x01(\x04R\x04size\x12\x16\n" +
 	"\x06hashes\x18\x05 \x01(\fR\x06hashes\x12\x18\n" +
 	"\acreated\x18\x06 \x01(\x04R\acreated\x12\x12\n" +
-	"\x04file\x18\a \x01(\fR\x04file\"\xc1\x01\n" +
+	"\x04file\x18\a \x01(\fR\x04file\"\xda\x01\n" +
 	"\bSnapshot\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x12\x18\n" +
 	"\adeleted\x18\x03 \x01(\bR\adeleted\x12*\n" +
-	"\x11committed_unix_ms\x18\x04 \x01(\x03R\x0fcommittedUnixMs\x12$\n" +
+	"\x11committed_unix_ms\x18\x04 \x01(\x03R\x0fcommittedUnixMs\x12\x17\n" +
+	"\x06labels\x18\xc3\x01 \x03(\tR\x06labels\x12$\n" +
 	"\rchanged_index\x18\xfa\x01 \x01(\x04R\fchangedIndex\x12\x16\n" +
 	"\x06folder\x18x \x01(\tR\x06folder\"e\n" +
 	"\x03Pin\x12\x14\n" +
@@ -4598,7 +4660,7 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\x0ffor_transaction\x18\n" +
 	" \x01(\x04R\x0eforTransaction\x12\x17\n" +
 	"\x06holder\x18\x86\x03 \x01(\tR\x06holder\x12\x1b\n" +
-	"\buncapped\x18\xa0\x01 \x01(\bR\buncapped\"\xff\v\n" +
+	"\buncapped\x18\xa0\x01 \x01(\bR\buncapped\"\x85\r\n" +
 	"\vTransaction\x12\x10\n" +
 	"\x03ref\x18\x01 \x01(\tR\x03ref\x125\n" +
 	"\x04kind\x18\x02 \x01(\x0e2!.varve.namespace.Transaction.KindR\x04kind\x12\x12\n" +
@@ -4639,7 +4701,12 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\x0fidempotency_key\x18\xbe\x06 \x01(\tR\x0eidempotencyKey\x120\n" +
 	"\x06repeat\x18\xbf\x06 \x01(\v2\x17.varve.namespace.RepeatR\x06repeat\x12(\n" +
 	"\x0fcounts_absences\x18\xc0\x06 \x01(\bR\x0ecountsAbsences\x126\n" +
-	"\brefusals\x18\xc1\x06 \x01(\v2\x19.varve.namespace.RefusalsR\brefusals\x12A\n" +
+	"\brefusals\x18\xc1\x06 \x01(\v2\x19.varve.namespace.RefusalsR\brefusals\x12 \n" +
+	"\vholds_later\x18\xc3\x01 \x01(\bR\n" +
+	"holdsLater\x12#\n" +
+	"\rbrought_as_of\x18\xc4\x01 \x01(\x04R\vbroughtAsOf\x12&\n" +
+	"\x0epartly_brought\x18\xc7\x01 \x01(\bR\rpartlyBrought\x12\x15\n" +
+	"\x05maker\x18\xc6\x01 \x01(\tR\x05maker\x12A\n" +
 	"\x0epinned_folders\x18y \x03(\v2\x1a.varve.namespace.FolderPinR\rpinnedFolders\"<\n" +
 	"\x04Kind\x12\r\n" +
 	"\tKIND_LONG\x10\x00\x12\x11\n" +

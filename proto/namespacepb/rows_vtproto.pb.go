@@ -88,6 +88,7 @@ func (m *Header) CloneVT() *Header {
 	r.KeepersEpoch = m.KeepersEpoch
 	r.KeepersIndex = m.KeepersIndex
 	r.EraOffset = m.EraOffset
+	r.HeldFrom = m.HeldFrom
 	r.NotedDeletions = m.NotedDeletions
 	r.DeletionsForgotten = m.DeletionsForgotten
 	r.Thinning = m.Thinning.CloneVT()
@@ -555,6 +556,11 @@ func (m *Version) CloneVT() *Version {
 		}
 		r.Listed = tmpContainer
 	}
+	if rhs := m.Labels; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Labels = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -608,6 +614,11 @@ func (m *Snapshot) CloneVT() *Snapshot {
 	r.CommittedUnixMs = m.CommittedUnixMs
 	r.ChangedIndex = m.ChangedIndex
 	r.Folder = m.Folder
+	if rhs := m.Labels; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Labels = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -862,6 +873,10 @@ func (m *Transaction) CloneVT() *Transaction {
 	r.Repeat = m.Repeat.CloneVT()
 	r.CountsAbsences = m.CountsAbsences
 	r.Refusals = m.Refusals.CloneVT()
+	r.HoldsLater = m.HoldsLater
+	r.BroughtAsOf = m.BroughtAsOf
+	r.PartlyBrought = m.PartlyBrought
+	r.Maker = m.Maker
 	if rhs := m.Pinned; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1559,6 +1574,13 @@ func (m *Header) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xf
 		i--
 		dAtA[i] = 0xd0
+	}
+	if m.HeldFrom != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HeldFrom))
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0x98
 	}
 	if m.PreviousCopies != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PreviousCopies))
@@ -3022,6 +3044,17 @@ func (m *Version) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x90
 	}
+	if len(m.Labels) > 0 {
+		for iNdEx := len(m.Labels) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Labels[iNdEx])
+			copy(dAtA[i:], m.Labels[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Labels[iNdEx])))
+			i--
+			dAtA[i] = 0xc
+			i--
+			dAtA[i] = 0x9a
+		}
+	}
 	if len(m.Committer) > 0 {
 		i -= len(m.Committer)
 		copy(dAtA[i:], m.Committer)
@@ -3188,6 +3221,17 @@ func (m *Snapshot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xf
 		i--
 		dAtA[i] = 0xd0
+	}
+	if len(m.Labels) > 0 {
+		for iNdEx := len(m.Labels) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Labels[iNdEx])
+			copy(dAtA[i:], m.Labels[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Labels[iNdEx])))
+			i--
+			dAtA[i] = 0xc
+			i--
+			dAtA[i] = 0x9a
+		}
 	}
 	if len(m.Folder) > 0 {
 		i -= len(m.Folder)
@@ -3946,6 +3990,27 @@ func (m *Transaction) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xea
 	}
+	if m.PartlyBrought {
+		i--
+		if m.PartlyBrought {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xb8
+	}
+	if len(m.Maker) > 0 {
+		i -= len(m.Maker)
+		copy(dAtA[i:], m.Maker)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Maker)))
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xb2
+	}
 	if m.ExactConditions {
 		i--
 		if m.ExactConditions {
@@ -3957,6 +4022,25 @@ func (m *Transaction) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xc
 		i--
 		dAtA[i] = 0xa8
+	}
+	if m.BroughtAsOf != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BroughtAsOf))
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xa0
+	}
+	if m.HoldsLater {
+		i--
+		if m.HoldsLater {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0x98
 	}
 	if m.UnreadIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnreadIndex))
@@ -5690,6 +5774,9 @@ func (m *Header) SizeVT() (n int) {
 	if m.PreviousCopies != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PreviousCopies))
 	}
+	if m.HeldFrom != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HeldFrom))
+	}
 	if m.SnapshotsIndex != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SnapshotsIndex))
 	}
@@ -6199,6 +6286,12 @@ func (m *Version) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if len(m.Labels) > 0 {
+		for _, s := range m.Labels {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	if m.PreviousSetback != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PreviousSetback))
 	}
@@ -6261,6 +6354,12 @@ func (m *Snapshot) SizeVT() (n int) {
 	l = len(m.Folder)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.Labels) > 0 {
+		for _, s := range m.Labels {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	if m.ChangedIndex != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ChangedIndex))
@@ -6591,7 +6690,20 @@ func (m *Transaction) SizeVT() (n int) {
 	if m.UnreadIndex != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnreadIndex))
 	}
+	if m.HoldsLater {
+		n += 3
+	}
+	if m.BroughtAsOf != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BroughtAsOf))
+	}
 	if m.ExactConditions {
+		n += 3
+	}
+	l = len(m.Maker)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.PartlyBrought {
 		n += 3
 	}
 	if m.Attempt != nil {
@@ -8495,6 +8607,25 @@ func (m *Header) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PreviousCopies |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 195:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeldFrom", wireType)
+			}
+			m.HeldFrom = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HeldFrom |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -11487,6 +11618,38 @@ func (m *Version) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Committer = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 195:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Labels", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Labels = append(m.Labels, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		case 338:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field PreviousSetback", wireType)
@@ -11893,6 +12056,38 @@ func (m *Snapshot) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Folder = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 195:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Labels", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Labels = append(m.Labels, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		case 250:
 			if wireType != 0 {
@@ -14014,6 +14209,45 @@ func (m *Transaction) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 195:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HoldsLater", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HoldsLater = bool(v != 0)
+		case 196:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BroughtAsOf", wireType)
+			}
+			m.BroughtAsOf = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BroughtAsOf |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 197:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ExactConditions", wireType)
@@ -14034,6 +14268,58 @@ func (m *Transaction) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ExactConditions = bool(v != 0)
+		case 198:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Maker", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Maker = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 199:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PartlyBrought", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PartlyBrought = bool(v != 0)
 		case 205:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Attempt", wireType)

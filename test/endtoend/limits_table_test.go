@@ -107,6 +107,9 @@ func addReads(rows map[string][]row) {
 		add("ReadFiles", `"ref": "REF", "paths": ["open/a", "FOLDERa"]`, at.allowed)
 		withHistory := without(at.allowed, snapshot, snapshotFolder)
 		add("Diff", `"from_ref": "v1", "to_ref": "REF", "prefix": "FOLDER", "contested": true`, withHistory)
+		if at.ref == "" {
+			add("Watch", `"folder": "FOLDER", "after": 0, "wait_ms": 1`, withHistory)
+		}
 		if at.ref != "TXN" {
 			add("Log", `"ref": "REF", "path": "FOLDER"`, withHistory)
 			add("ReadFiles", `"ref": "REF", "paths": ["FOLDERa"], "versions": [1]`, withHistory)

@@ -68,6 +68,7 @@ func (d *door) listMethods(f *admin.Fleet, s *salvage.Salvage) map[string]endpoi
 		"ListSnapshots":  inView(d.listSnapshots, snapshotsReader),
 		"FeedKeys":       method(g.Reads.FeedKeys, reader),
 		"Feed":           method(g.Reads.Feed, reader),
+		"Watch":          inView(d.watch, watcher),
 		"ListLost":       inView(lostInView(listLost), someFolderReader),
 		"ListNamespaces": inView(d.listNamespaces, keyHolder),
 	}

@@ -41,7 +41,8 @@ func nameFound(ctx context.Context, w http.ResponseWriter) {
 func namesFound(request any) bool {
 	switch request.(type) {
 	case *varvepb.GetNamespaceRequest, *varvepb.StatRequest, *varvepb.ListRequest, *varvepb.LogRequest, *varvepb.DiffRequest,
-		*varvepb.ReadFilesRequest, *varvepb.ListSnapshotsRequest, *varvepb.ListLostRequest, *varvepb.SetPublicRequest, *varvepb.FeedRequest:
+		*varvepb.ReadFilesRequest, *varvepb.ListSnapshotsRequest, *varvepb.ListLostRequest, *varvepb.SetPublicRequest, *varvepb.FeedRequest,
+		*varvepb.WatchRequest:
 		return true
 	}
 	return false

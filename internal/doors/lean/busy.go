@@ -27,6 +27,9 @@ type lateness struct {
 	count, before int
 }
 
+// waitsByDesign is true of a watch, whose late answer is no sign of a queue.
+func waitsByDesign(r *http.Request) bool { return r.URL.Path == "/v1/Watch" }
+
 // note counts a late answer.
 func (l *lateness) note(now time.Duration) {
 	l.mu.Lock()

@@ -233,7 +233,7 @@ func (c *conn) answer(r *request) (whole bool) {
 	c.pace.note(began)
 	r.reply.conn = c
 	c.server.handler.ServeHTTP(&r.reply, &r.Request)
-	if now := c.server.clock(); now-began >= lateAfter && r.reply.status < http.StatusInternalServerError {
+	if now := c.server.clock(); now-began >= lateAfter && r.reply.status < http.StatusInternalServerError && !waitsByDesign(&r.Request) {
 		c.server.lateness.note(now)
 	}
 	whole = r.reply.finish()

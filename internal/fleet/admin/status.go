@@ -81,6 +81,7 @@ func (f *Fleet) Status(ctx context.Context, _ *varvepb.StatusRequest) (*varvepb.
 	r.addProtection(counts, reports().lackingRoom(m))
 	r.addPacks(counts)
 	r.addBytes(counts)
+	r.addMirrors(counts, time.Now())
 	r.addTransactions(counts)
 	r.addRepair(reports(), counts)
 	r.addLoad(reports())

@@ -8,6 +8,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/gateway/admit"
 	"github.com/tidewater-imaging/varve/internal/gateway/upload"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/storage/packs"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -43,6 +44,16 @@ func (pl *Pipeline) beginForMirror(ctx context.Context, name string, command *pb
 	command.GetBegin().OwnPlace = new(era.PlaceOf(ns.Id))
 	command.GetBegin().Family = new(era.FamilyOf(ns.Id))
 	return pl.decideIn(ctx, ns, command)
+}
+
+func (pl *Pipeline) checkHoldsLater(r *varvepb.BeginTransactionRequest) error {
+	switch {
+	case !r.HoldsLater:
+		return nil
+	case !r.ReadOnly:
+		return errs.New(errs.Invalid, "only a read-only transaction holds later versions")
+	}
+	return pl.namespaces.CheckLevel(level.Three, "a mirror that follows")
 }
 
 func changesOf(r *varvepb.ImportRequest) []*varvepb.FeedChange {

@@ -32,6 +32,10 @@ func (pl *Pipeline) BeginTransaction(ctx context.Context, r *varvepb.BeginTransa
 	if r.IdempotencyKey != "" && (r.ReadOnly || r.Branch != "") {
 		return nil, errs.New(errs.Invalid, "a branch or a read-only transaction begins without an idempotency key")
 	}
+	if err := pl.checkHoldsLater(r); err != nil {
+		return nil, err
+	}
+	begin.HoldsLater = r.HoldsLater
 	begin.IdempotencyKey = r.IdempotencyKey
 	command := &pb.Command{Request: r.RequestId, Op: &pb.Command_Begin{Begin: begin}}
 	if r.ForMirror {

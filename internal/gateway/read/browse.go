@@ -16,6 +16,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/stages"
 	"github.com/tidewater-imaging/varve/internal/gateway/admit"
 	"github.com/tidewater-imaging/varve/internal/gateway/upload"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -117,6 +118,11 @@ func (rd *Reader) FeedKeys(ctx context.Context, r *varvepb.FeedKeysRequest) (*va
 func (rd *Reader) Feed(ctx context.Context, r *varvepb.FeedRequest) (*varvepb.FeedResponse, error) {
 	if names.IsTransaction(r.SkipTo) {
 		return nil, errs.New(errs.Invalid, "a transaction is in no feed until it commits")
+	}
+	if r.BackedUp {
+		if err := rd.namespaces.CheckLevel(level.Three, "a mirror that follows"); err != nil {
+			return nil, err
+		}
 	}
 	ns, err := rd.namespaces.Lookup(ctx, r.Namespace)
 	if err != nil {

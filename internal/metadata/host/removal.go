@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/background"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 )
@@ -17,7 +18,7 @@ const removalTimeout = 2 * time.Second
 func (s *Server) finishRemoval(ctx context.Context, r *replica) {
 	now, root := r.now(), route.NewClient(s.net, s.maps)
 	deletion := &clusterpb.DeleteNamespace{Id: r.group, Tombstone: &clusterpb.Tombstone{SealIndex: now.SealIndex, NameRetired: now.HadSnapshot}}
-	deletion.LastVersion = now.Head
+	deletion.LastVersion, deletion.Unfinished = now.Head, now.IsMirror && now.Level >= level.Two
 	for {
 		background.Sleep(ctx, removalTimeout)
 		if ctx.Err() != nil || s.replica(r.group) != r || s.maps.Map().NamespaceByID(r.group).GetTombstone() != nil {

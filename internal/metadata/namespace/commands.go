@@ -118,7 +118,7 @@ func (s step) serve(command *pb.Command) *pb.Result {
 	kind := traitsOf(command)
 	switch {
 	case kind.refusedBy(s.Header.Mirror, command):
-		return apply.Failed(errMirror())
+		return apply.Failed(errMirror(s.Header.Mirror))
 	case !kind.withID:
 		return apply.Failed(errs.New(errs.Invalid, "that command takes no request ID"))
 	}
@@ -131,7 +131,7 @@ func (s step) upkeep(kind traits, command *pb.Command) *pb.Result {
 	case s.Header.SealIndex != 0 && !kind.afterSeal:
 		return apply.Failed(apply.ErrSealed())
 	case kind.refusedBy(s.Header.Mirror, command):
-		return apply.Failed(errMirror())
+		return apply.Failed(errMirror(s.Header.Mirror))
 	case !kind.withoutID:
 		return apply.Failed(errs.New(errs.Invalid, "that command needs a request ID"))
 	case kind.withID: // It is a client's, and so may name a snapshot.

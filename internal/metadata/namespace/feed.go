@@ -38,6 +38,10 @@ func (q query) feed(asked *varvepb.FeedRequest) (*varvepb.FeedResponse, error) {
 	if err := names.CheckPrefix(from); err != nil {
 		return nil, err
 	}
+	if asked.GetBackedUp() {
+		q.answer.Awaited = &pb.Awaited{Made: h.Applied}
+		return &varvepb.FeedResponse{Position: &varvepb.FeedPosition{Head: h.Head, AsOf: h.Applied, SnapshotsAsOf: h.SnapshotsIndex, LoggedMs: h.LoggedMs}}, nil
+	}
 	if asked.GetDeletionsUpTo() != 0 {
 		deletions, err := q.feedDeletions(asked.DeletionsUpTo, asked.DeletionsFrom)
 		return &varvepb.FeedResponse{Deletions: deletions}, err

@@ -79,7 +79,7 @@ func (s step) importPart(imported *varvepb.ImportPart) *pb.Result {
 	if t.Branch && lease.Id != imported.BranchId {
 		return apply.Failed(errOutOfStep(s.Header))
 	} else if t.Branch && len(imported.BranchSums) > 0 {
-		return s.importSums(t, imported.BranchSums)
+		return s.importSums(t, imported.BranchSums, imported.AsOf)
 	} else if t.Branch {
 		return s.importBranchPart(lease, part)
 	}

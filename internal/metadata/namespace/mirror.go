@@ -47,12 +47,15 @@ func abortsNoBranch(c *pb.Command, _ *varvepb.Mirror) bool {
 	return !names.IsName(c.GetAbort().GetTransaction())
 }
 
-// expiresNothing refuses retention, since a version could expire before its snapshot has come.
-func expiresNothing(c *pb.Command, _ *varvepb.Mirror) bool {
-	return c.GetConfigure().GetKeepVersions() == 0 && c.GetConfigure().GetKeepForMs() == 0
+// expiresNothing refuses retention, since a version could expire before its snapshot has come. A mirror that follows is told which may.
+func expiresNothing(c *pb.Command, m *varvepb.Mirror) bool {
+	return m.Following != nil || c.GetConfigure().GetKeepVersions() == 0 && c.GetConfigure().GetKeepForMs() == 0
 }
 
-func errMirror() error {
+func errMirror(m *varvepb.Mirror) error {
+	if m.Following != nil {
+		return errs.New(errs.Conflict, "the namespace is a mirror, and takes no writes until `varve mirror promote`; nothing was applied")
+	}
 	return errs.New(errs.Conflict, "the namespace is a mirror, and takes no writes until `varve mirror create` has finished it; nothing was applied")
 }
 
@@ -82,7 +85,12 @@ func (s step) importStep(command *pb.Import, id *varvepb.RequestId) *pb.Result {
 		return apply.Failed(command.Unconfirmed)
 	case s.Header.Level < level.Two && ImportsAtLevelTwo(command.Request):
 		return apply.Failed(errLevelLags())
+	case s.Header.Level < level.Three && ImportsAtLevelThree(command.Request):
+		return apply.Failed(errLevelLags())
+	case isOfFollower(command.Request):
+		return s.followStep(command.Request)
 	}
+	s.withdrawPromotion(command.Request)
 	switch step := command.Request.Step.(type) {
 	case *varvepb.ImportRequest_Source:
 		if isText(step.Source, maxSourceBytes) {
@@ -161,12 +169,19 @@ func (s step) checkImportedSnapshot(snapshot *varvepb.Snapshot) error {
 // finishMirror makes no version, so that the log stays the source's. It leaves a gap for the next commit to step over.
 func (s step) finishMirror(finish *varvepb.ImportFinish, next uint64) *pb.Result {
 	h := s.Header
+	if finish.GetForced() {
+		finish = s.forcedFinish()
+	}
 	noBranch := func(id uint64) bool { return !s.leases.Open[id].GetTransaction().GetBranch() }
 	switch {
 	case s.commitsInPieces():
 		return apply.Failed(errBusy("the mirror"))
 	case finish.GetHead() != h.Head || next <= max(h.Head, s.Index) || slices.ContainsFunc(finish.GetBranchIds(), noBranch):
 		return apply.Failed(errOutOfStep(h))
+	case finish.GetForced() && era.Of(next) <= era.Of(h.Head): // It has followed its source into another era since the gateway looked.
+		return apply.Failed(errOutOfStep(h))
+	case finish.GetPromotion() != 0 && finish.Promotion != h.Mirror.Following.GetPromotion().GetAsked():
+		return apply.Failed(errs.New(errs.Conflict, "the mirror has gone on since it was compared with its source; nothing was applied"))
 	case finish.GetWitness() != "" && s.leaseOf(finish.Witness) == 0:
 		return apply.Failed(errs.New(errs.Conflict, "the mirror has been recovered since it was compared with its source; nothing was applied"))
 	}
@@ -184,7 +199,11 @@ func (s step) finishMirror(finish *varvepb.ImportFinish, next uint64) *pb.Result
 			s.discard(s.leases.Open[id], reason)
 		}
 	}
-	h.Gaps = append(h.Gaps, &pb.Gap{Recovery: &varvepb.Recovery{LastVersion: h.Head, ResumedVersion: next, UnixMs: s.UnixMs, Complete: true, Mirrored: true}})
+	gap := &varvepb.Recovery{LastVersion: h.Head, ResumedVersion: next, UnixMs: s.UnixMs, Complete: !finish.GetForced(), Mirrored: true}
+	if finish.GetForced() {
+		gap.LastVersionUnixMs = max(h.HeadUnixMs, h.Mirror.Following.GetLevelUnixMs())
+	}
+	h.Gaps = append(h.Gaps, &pb.Gap{Recovery: gap})
 	h.DeletionsForgotten = deletionsForgotten(h)
 	h.Mirror, h.EraOffset = nil, era.Offset(next)
 	h.SnapshotsIndex = s.Index // The source may be destroyed on this answer, so it waits for the backup as a snapshot does.
@@ -239,6 +258,7 @@ func (s step) takePlaceBack(place uint32, holder string) {
 // resumeMirror ends a recovery without a version or a gap. What the lost log had beyond the head is the source's, and is imported again.
 func (s step) resumeMirror(gap *pb.Gap) *pb.Result {
 	gap.Recovery.ResumedVersion, gap.QuarantinedUntilMs = s.Header.Head+1, 0
+	s.voidRound()
 	s.Header.Mirror.Transaction, s.Header.Mirror.Staged = "", nil
 	return apply.Succeeded(s.Header.Head)
 }

@@ -108,7 +108,7 @@ func copySums(to, from *pb.Transaction) {
 }
 
 // importSums follows a branch's last part. A key compares moves, restores and the deletions of folders as they were asked for, which no intent shows.
-func (s step) importSums(t *pb.Transaction, encoded []byte) *pb.Result {
+func (s step) importSums(t *pb.Transaction, encoded []byte, asOf uint64) *pb.Result {
 	sums := &pb.Transaction{}
 	if sums.UnmarshalVT(encoded) != nil || max(len(sums.Fingerprint), len(sums.DoorHeaders), len(sums.Removals), len(sums.Absences)) > sha256.Size ||
 		len(encoded) > maxSumsBytes {
@@ -118,6 +118,7 @@ func (s step) importSums(t *pb.Transaction, encoded []byte) *pb.Result {
 		sums.Contested, sums.ContestedAt = nil, 0 // The mirror's merge will list them anew.
 	}
 	copySums(t, sums)
+	t.BroughtAsOf, t.PartlyBrought = asOf, false
 	return apply.Succeeded(s.Header.Head)
 }
 
@@ -159,6 +160,7 @@ func (s step) importBranchPart(lease *pb.Lease, whole *varvepb.FeedVersion) *pb.
 	if refused != nil {
 		return refused
 	}
+	lease.Transaction.PartlyBrought = lease.Transaction.BroughtAsOf != 0
 	for i, change := range changes {
 		intent, rules := importedIntent(change, part.Changes[i].File), part.Changes[i].Merge
 		intent.Conditional, intent.Moved = rules.GetConditional(), rules.GetMoved()

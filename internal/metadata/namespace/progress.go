@@ -43,7 +43,9 @@ type Progress struct {
 	// SealIndex and HadSnapshot are what the root's tombstone cites, once the namespace is sealed.
 	SealIndex   uint64
 	HadSnapshot bool
-	Backup      Backup
+	// IsMirror says that it has not been finished or promoted.
+	IsMirror bool
+	Backup   Backup
 }
 
 // TidyShare says how tightly a quiet namespace is packed: no more than one part in so many stays dead.
@@ -68,7 +70,7 @@ func (m *Machine) Progress() Progress {
 		StoredBytes: h.StoredBytes, PackBytes: h.PackBytes, DueMs: schema.Never, AdvanceMs: schema.Never, LeasesDueMs: schema.Never,
 		Applied: h.Applied, Clock: h.Clock, OtherClockIndex: h.OtherClockIndex, Backup: backupOf(h),
 	}
-	p.SealIndex, p.HadSnapshot = h.SealIndex, h.HadSnapshot
+	p.SealIndex, p.HadSnapshot, p.IsMirror = h.SealIndex, h.HadSnapshot, h.Mirror != nil
 	if h.SealIndex == 0 {
 		p.LeasesDueMs = m.leases.DueMs()
 		p.Mending = len(h.StagedCommit.GetMend()) > 0

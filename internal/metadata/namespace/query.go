@@ -126,6 +126,8 @@ func (q query) run(asked *pb.Query) error {
 		q.answer.Snapshots = q.listSnapshots(op.ListSnapshots)
 	case *pb.Query_Feed:
 		q.answer.Feed, err = q.feed(op.Feed)
+	case *pb.Query_News:
+		q.answer.News, err = t.News(op.News)
 	case *pb.Query_FeedKeys:
 		q.answer.UsedKeys = requests.FeedKeys(q.rows, q.header, cmp.Or(op.FeedKeys.GetFrom(), &varvepb.KeysPlace{}))
 	case *pb.Query_ListTransactions:

@@ -121,6 +121,7 @@ func (s step) begin(begin *pb.Begin) *pb.Result {
 		s.tree.Pin(base, !readOnly)
 	}
 	result := s.open(&pb.Lease{LifeMs: lifeMs, Transaction: t, Uncapped: uncapped, ForTransaction: s.jobFor(t.Upload)}, base)
+	s.holdLater(t, begin)
 	if begin.UnusedPlace != nil { // Below level 2 no place has a taker.
 		s.takePlaceBack(*begin.UnusedPlace, begin.Holder)
 	} else if begin.OwnPlace != nil && s.Header.Level >= level.One {
@@ -299,6 +300,9 @@ func (s step) end(lease *pb.Lease, outcome *pb.TransactionOutcome) {
 	s.tree.AddCleanup(schema.NumberKey(schema.Changes, lease.Id))
 	s.Header.Working = without(s.Header.Working, lease.Id)
 	s.leases.End(lease.Id)
+	if t.HoldsLater {
+		s.recountHolds()
+	}
 }
 
 func without(leases []uint64, lease uint64) []uint64 {
@@ -359,6 +363,6 @@ func DescribeTransaction(lease *pb.Lease, loggedMs uint64) *varvepb.Transaction 
 	return &varvepb.Transaction{
 		Ref: t.GetRef(), Base: t.GetBase(), State: state, Changes: t.GetIntents() - t.GetVoidIntents(), StagedBytes: max(leases.StagedBytes(lease), t.GetReservedBytes()),
 		TtlMs: lifeMs, IdleMs: loggedMs - min(loggedMs, lease.RenewedMs), BeganUnixMs: t.GetBeganUnixMs(), Author: t.GetAuthor(),
-		BranchId: branchID,
+		BranchId: branchID, BroughtAsOf: t.GetBroughtAsOf(), PartlyBrought: t.GetPartlyBrought(),
 	}
 }

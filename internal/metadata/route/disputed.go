@@ -50,7 +50,7 @@ func (c *Client) corroborate(ctx context.Context, ns *clusterpb.Namespace, query
 func ReadsForClient(query *pb.Query) bool {
 	switch query.Op.(type) {
 	case *pb.Query_Locate, *pb.Query_LocateMany, *pb.Query_List, *pb.Query_ListObjects, *pb.Query_Log, *pb.Query_Diff, *pb.Query_ListSnapshots,
-		*pb.Query_ListParts, *pb.Query_ListUploads, *pb.Query_CheckDate, *pb.Query_Feed, *pb.Query_Review:
+		*pb.Query_ListParts, *pb.Query_ListUploads, *pb.Query_CheckDate, *pb.Query_Feed, *pb.Query_News, *pb.Query_Review:
 		return true
 	}
 	return false

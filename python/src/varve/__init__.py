@@ -6,6 +6,7 @@ with varve.transaction("tiles", message="reprocess June", key=job_id) as txn:
 print(txn.version)
 """
 
+from ._watch import Watch, WatchedVersion
 from .address import Address
 from .changes import ABSENT, Change, Content, Copy, Delete, Put, Restore
 from .client import Client
@@ -34,7 +35,7 @@ __all__ = [
     "ABSENT", "Address", "AlreadyCommitted", "Branch", "Change", "Client", "Config", "Conflict", "Content", "Copy", "Damaged",
     "Delete", "Denied", "Difference", "File", "Full", "Invalid", "LogEntry", "Namespace", "NoSuchFile", "NotFound", "OnConflict",
     "Outcome", "Overloaded", "Pending", "Progress", "Publication", "Put", "Restore", "Share", "Snapshot", "Transaction",
-    "Unavailable", "Unknown", "Usage", "VarveError", "transaction",
+    "Unavailable", "Unknown", "Usage", "VarveError", "Watch", "WatchedVersion", "transaction",
 ]  # fmt: skip
 
 

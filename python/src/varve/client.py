@@ -12,9 +12,10 @@ from ._leases import begin
 from ._publish import commit_options
 from ._reading import Where
 from ._session import Message, Session
+from ._watch import Watch
 from .address import Address
 from .config import Config
-from .errors import Conflict, Invalid
+from .errors import Conflict, Invalid, NoSuchFile
 from .records import Namespace, Outcome, Snapshot
 from .sharing import Sharing
 from .transactions import OnConflict, Transaction
@@ -107,6 +108,23 @@ class Client(Sharing):
         begun = begin(self._session, at, fields)
         address, branch_id = Address(at.namespace, begun["transaction"]), int(begun.get("branch_id", 0))
         return Transaction(self, address, int(begun["version"]), options, on_conflict, branch_id)
+
+    # Watching
+
+    def watch(self, address: Where, *, after: int | None = None) -> Watch:
+        """Yields each version after that one, or after the newest, that changes the namespace or something in the folder.
+
+        It gives each once and in order, and waits out any outage. It raises NotFound if versions have expired before it could
+        give them, and Damaged if a recovery has lost the one that it had reached.
+        """
+        at = Address.parse(address)
+        if at.ref:
+            raise Invalid(f"a watch follows the newest version, and takes no @{at.ref}; give `after` instead")
+        if at != at.as_folder():
+            with suppress(NoSuchFile):
+                self.stat(at)
+                raise Invalid(f"{at} is a file, and only a namespace or a folder can be watched")
+        return Watch(self._session, at.as_folder(), after)
 
     # Snapshots
 

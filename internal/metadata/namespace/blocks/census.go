@@ -14,6 +14,7 @@ import (
 // shards on, and that it has left no pack in need.
 func Census(rows *tables.Reader, h *pb.Header, q *pb.Census) *pb.Counted {
 	counted := &pb.Counted{NodesEpoch: h.NodesEpoch, Unprotected: h.UnprotectedPacks, Raising: MayBeWeak(h), Settings: h.Settings, Applied: h.Applied}
+	counted.Following = h.Mirror.GetFollowing()
 	counted.LargestHolder = h.Open.GetLargestHolder()
 	if h.PackBytes == 0 {
 		return counted

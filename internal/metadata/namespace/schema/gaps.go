@@ -48,12 +48,12 @@ func VersionsBack(h *pb.Header, version, count uint64) uint64 {
 func CheckNotLost(h *pb.Header, version uint64) error {
 	for _, gap := range h.Gaps {
 		if r := gap.Recovery; r.LastVersion < version && version < r.ResumedVersion {
-			if r.Mirrored {
+			if isHandOver(r) {
 				return errs.New(errs.NotFound, "there is no version %d here: the namespace was mirrored up to version %d, and goes on from %d",
 					version, r.LastVersion, r.ResumedVersion)
 			}
-			err := errs.New(errs.Damaged, "version %d, if it was ever made, is lost: after the loss of its replicas the namespace went on from version %d as %d",
-				version, r.LastVersion, r.ResumedVersion)
+			err := errs.New(errs.Damaged, "version %d, if it was ever made, is lost: %s the namespace went on from version %d as %d",
+				version, causeOf(r), r.LastVersion, r.ResumedVersion)
 			err.LostVersion = true
 			return err
 		}
@@ -65,15 +65,37 @@ func CheckNotLost(h *pb.Header, version uint64) error {
 func CheckMomentNotLost(h *pb.Header, named uint64, unixMs int64) error {
 	for _, gap := range h.Gaps {
 		r := gap.Recovery
-		if r.LastVersion == named && unixMs >= r.LastVersionUnixMs && !r.Complete && !r.Mirrored && r.ResumedVersion > named+1 {
-			err := errs.New(errs.Damaged, "the version that was the newest at %s may be lost: after the loss of its replicas the namespace went on from version %d; name that if it will do",
-				time.UnixMilli(unixMs).UTC().Format(time.RFC3339), named)
+		isAfterPromotion := r.Mirrored && unixMs >= r.UnixMs // A promotion makes no version, so the last one goes on being the newest.
+		mayBeLost := unixMs >= r.LastVersionUnixMs && !r.Complete && !isAfterPromotion
+		if r.LastVersion == named && mayBeLost && r.ResumedVersion > named+1 {
+			err := errs.New(errs.Damaged, "the version that was the newest at %s may be lost: %s the namespace went on from version %d; name that if it will do",
+				time.UnixMilli(unixMs).UTC().Format(time.RFC3339), causeOf(r), named)
 			err.LostVersion = true
 			return err
 		}
 	}
 	return nil
 }
+
+func causeOf(loss *varvepb.Recovery) string {
+	if loss.Mirrored {
+		return "as a mirror that was promoted without its source"
+	}
+	return "after the loss of its replicas"
+}
+
+// LossBefore returns the recovery or the forced promotion that a version is the first to follow, or nil.
+func LossBefore(h *pb.Header, version uint64) *varvepb.Recovery {
+	for _, gap := range h.Gaps {
+		if r := gap.Recovery; r.ResumedVersion == version && r.LastVersion+1 < version && !isHandOver(r) {
+			return r
+		}
+	}
+	return nil
+}
+
+// isHandOver is true of the end of a mirror that was compared with its source. Any other gap may hide versions that are lost.
+func isHandOver(r *varvepb.Recovery) bool { return r.Mirrored && r.Complete }
 
 // GapOfTransaction returns the gap that a transaction's number lies in, or nil.
 func GapOfTransaction(h *pb.Header, number uint64) *pb.Gap {

@@ -25,11 +25,21 @@ func expiryLimit(h *pb.Header) uint64 {
 		return 0
 	}
 	limit := schema.VersionsBack(h, h.Head, max(keep, 1)-1)
+	limit = min(limit, heldForMirrors(h))
 	if staged := h.StagedCommit.GetVersion(); staged != 0 {
 		// The files that it kills are not all in the table of the dead yet.
 		limit = min(limit, expiryBefore(h, staged))
 	}
 	return limit
+}
+
+// heldForMirrors returns the oldest version that a mirror has yet to read here, or that may yet get a name here from this one's source.
+func heldForMirrors(h *pb.Header) uint64 {
+	held := cmp.Or(h.HeldFrom, schema.Never) - 1
+	if following := h.Mirror.GetFollowing(); following != nil {
+		held = min(held, following.Round.GetKeepFrom())
+	}
+	return held
 }
 
 // expiryBefore returns the version before one. Below level 2 that may be a number within a gap.
