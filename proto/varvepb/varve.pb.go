@@ -142,7 +142,7 @@ func (x EndedBranch_Role) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use EndedBranch_Role.Descriptor instead.
 func (EndedBranch_Role) EnumDescriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{127, 0}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{132, 0}
 }
 
 type Deletion_Scope int32
@@ -194,7 +194,7 @@ func (x Deletion_Scope) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Deletion_Scope.Descriptor instead.
 func (Deletion_Scope) EnumDescriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{129, 0}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{134, 0}
 }
 
 type Failure struct {
@@ -2413,6 +2413,8 @@ type StatusResponse struct {
 	WritesPerSecond float64 `protobuf:"fixed64,34,opt,name=writes_per_second,json=writesPerSecond,proto3" json:"writes_per_second,omitempty"`
 	WriteP50Ms      uint32  `protobuf:"varint,35,opt,name=write_p50_ms,json=writeP50Ms,proto3" json:"write_p50_ms,omitempty"`
 	WriteP99Ms      uint32  `protobuf:"varint,36,opt,name=write_p99_ms,json=writeP99Ms,proto3" json:"write_p99_ms,omitempty"`
+	// Those that follow a source, by name.
+	Mirrors []*MirrorLag `protobuf:"bytes,195,rep,name=mirrors,proto3" json:"mirrors,omitempty"`
 	// The namespaces that have the most open transactions, among those that have a thousand, or whose transactions stage half the cap.
 	OpenTransactions []*OpenTransactions `protobuf:"bytes,120,rep,name=open_transactions,json=openTransactions,proto3" json:"open_transactions,omitempty"`
 	// It is left out until the upgrade to level 3 is finished.
@@ -2652,6 +2654,13 @@ func (x *StatusResponse) GetWriteP99Ms() uint32 {
 	return 0
 }
 
+func (x *StatusResponse) GetMirrors() []*MirrorLag {
+	if x != nil {
+		return x.Mirrors
+	}
+	return nil
+}
+
 func (x *StatusResponse) GetOpenTransactions() []*OpenTransactions {
 	if x != nil {
 		return x.OpenTransactions
@@ -2750,6 +2759,59 @@ func (x *Balance) GetBytesToMove() uint64 {
 	return 0
 }
 
+// MirrorLag says how long ago a mirror last had all that its source had.
+type MirrorLag struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Seconds       uint64                 `protobuf:"varint,2,opt,name=seconds,proto3" json:"seconds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MirrorLag) Reset() {
+	*x = MirrorLag{}
+	mi := &file_varvepb_varve_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MirrorLag) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MirrorLag) ProtoMessage() {}
+
+func (x *MirrorLag) ProtoReflect() protoreflect.Message {
+	mi := &file_varvepb_varve_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MirrorLag.ProtoReflect.Descriptor instead.
+func (*MirrorLag) Descriptor() ([]byte, []int) {
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *MirrorLag) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *MirrorLag) GetSeconds() uint64 {
+	if x != nil {
+		return x.Seconds
+	}
+	return 0
+}
+
 // Zone counts the nodes in one.
 type Zone struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2762,7 +2824,7 @@ type Zone struct {
 
 func (x *Zone) Reset() {
 	*x = Zone{}
-	mi := &file_varvepb_varve_proto_msgTypes[35]
+	mi := &file_varvepb_varve_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2774,7 +2836,7 @@ func (x *Zone) String() string {
 func (*Zone) ProtoMessage() {}
 
 func (x *Zone) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[35]
+	mi := &file_varvepb_varve_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2787,7 +2849,7 @@ func (x *Zone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Zone.ProtoReflect.Descriptor instead.
 func (*Zone) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{35}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Zone) GetName() string {
@@ -2823,7 +2885,7 @@ type Margin struct {
 
 func (x *Margin) Reset() {
 	*x = Margin{}
-	mi := &file_varvepb_varve_proto_msgTypes[36]
+	mi := &file_varvepb_varve_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2835,7 +2897,7 @@ func (x *Margin) String() string {
 func (*Margin) ProtoMessage() {}
 
 func (x *Margin) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[36]
+	mi := &file_varvepb_varve_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2848,7 +2910,7 @@ func (x *Margin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Margin.ProtoReflect.Descriptor instead.
 func (*Margin) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{36}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Margin) GetLosses() int32 {
@@ -2878,7 +2940,7 @@ type RepairProgress struct {
 
 func (x *RepairProgress) Reset() {
 	*x = RepairProgress{}
-	mi := &file_varvepb_varve_proto_msgTypes[37]
+	mi := &file_varvepb_varve_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2890,7 +2952,7 @@ func (x *RepairProgress) String() string {
 func (*RepairProgress) ProtoMessage() {}
 
 func (x *RepairProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[37]
+	mi := &file_varvepb_varve_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2903,7 +2965,7 @@ func (x *RepairProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairProgress.ProtoReflect.Descriptor instead.
 func (*RepairProgress) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{37}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *RepairProgress) GetPacks() uint64 {
@@ -2947,7 +3009,7 @@ type Backlog struct {
 
 func (x *Backlog) Reset() {
 	*x = Backlog{}
-	mi := &file_varvepb_varve_proto_msgTypes[38]
+	mi := &file_varvepb_varve_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2959,7 +3021,7 @@ func (x *Backlog) String() string {
 func (*Backlog) ProtoMessage() {}
 
 func (x *Backlog) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[38]
+	mi := &file_varvepb_varve_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2972,7 +3034,7 @@ func (x *Backlog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backlog.ProtoReflect.Descriptor instead.
 func (*Backlog) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{38}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Backlog) GetReclaimableBytes() uint64 {
@@ -3028,7 +3090,7 @@ type HotNamespace struct {
 
 func (x *HotNamespace) Reset() {
 	*x = HotNamespace{}
-	mi := &file_varvepb_varve_proto_msgTypes[39]
+	mi := &file_varvepb_varve_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3040,7 +3102,7 @@ func (x *HotNamespace) String() string {
 func (*HotNamespace) ProtoMessage() {}
 
 func (x *HotNamespace) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[39]
+	mi := &file_varvepb_varve_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3053,7 +3115,7 @@ func (x *HotNamespace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotNamespace.ProtoReflect.Descriptor instead.
 func (*HotNamespace) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{39}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *HotNamespace) GetName() string {
@@ -3086,7 +3148,7 @@ type OpenTransactions struct {
 
 func (x *OpenTransactions) Reset() {
 	*x = OpenTransactions{}
-	mi := &file_varvepb_varve_proto_msgTypes[40]
+	mi := &file_varvepb_varve_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3098,7 +3160,7 @@ func (x *OpenTransactions) String() string {
 func (*OpenTransactions) ProtoMessage() {}
 
 func (x *OpenTransactions) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[40]
+	mi := &file_varvepb_varve_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3111,7 +3173,7 @@ func (x *OpenTransactions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenTransactions.ProtoReflect.Descriptor instead.
 func (*OpenTransactions) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{40}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *OpenTransactions) GetNamespace() string {
@@ -3161,7 +3223,7 @@ type Forecast struct {
 
 func (x *Forecast) Reset() {
 	*x = Forecast{}
-	mi := &file_varvepb_varve_proto_msgTypes[41]
+	mi := &file_varvepb_varve_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3173,7 +3235,7 @@ func (x *Forecast) String() string {
 func (*Forecast) ProtoMessage() {}
 
 func (x *Forecast) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[41]
+	mi := &file_varvepb_varve_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3186,7 +3248,7 @@ func (x *Forecast) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forecast.ProtoReflect.Descriptor instead.
 func (*Forecast) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{41}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Forecast) GetNode() string {
@@ -3223,7 +3285,7 @@ type Growth struct {
 
 func (x *Growth) Reset() {
 	*x = Growth{}
-	mi := &file_varvepb_varve_proto_msgTypes[42]
+	mi := &file_varvepb_varve_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3235,7 +3297,7 @@ func (x *Growth) String() string {
 func (*Growth) ProtoMessage() {}
 
 func (x *Growth) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[42]
+	mi := &file_varvepb_varve_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3248,7 +3310,7 @@ func (x *Growth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Growth.ProtoReflect.Descriptor instead.
 func (*Growth) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{42}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Growth) GetNamespace() string {
@@ -3288,7 +3350,7 @@ type Home struct {
 
 func (x *Home) Reset() {
 	*x = Home{}
-	mi := &file_varvepb_varve_proto_msgTypes[43]
+	mi := &file_varvepb_varve_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3300,7 +3362,7 @@ func (x *Home) String() string {
 func (*Home) ProtoMessage() {}
 
 func (x *Home) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[43]
+	mi := &file_varvepb_varve_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3313,7 +3375,7 @@ func (x *Home) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Home.ProtoReflect.Descriptor instead.
 func (*Home) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{43}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Home) GetNodes() []string {
@@ -3367,7 +3429,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_varvepb_varve_proto_msgTypes[44]
+	mi := &file_varvepb_varve_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3379,7 +3441,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[44]
+	mi := &file_varvepb_varve_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3392,7 +3454,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{44}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Problem) GetCode() string {
@@ -3455,7 +3517,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_varvepb_varve_proto_msgTypes[45]
+	mi := &file_varvepb_varve_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3467,7 +3529,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[45]
+	mi := &file_varvepb_varve_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3480,7 +3542,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{45}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Node) GetName() string {
@@ -3603,7 +3665,7 @@ type ListNodesRequest struct {
 
 func (x *ListNodesRequest) Reset() {
 	*x = ListNodesRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[46]
+	mi := &file_varvepb_varve_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3615,7 +3677,7 @@ func (x *ListNodesRequest) String() string {
 func (*ListNodesRequest) ProtoMessage() {}
 
 func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[46]
+	mi := &file_varvepb_varve_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3628,7 +3690,7 @@ func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesRequest.ProtoReflect.Descriptor instead.
 func (*ListNodesRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{46}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{47}
 }
 
 type ListNodesResponse struct {
@@ -3640,7 +3702,7 @@ type ListNodesResponse struct {
 
 func (x *ListNodesResponse) Reset() {
 	*x = ListNodesResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[47]
+	mi := &file_varvepb_varve_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3652,7 +3714,7 @@ func (x *ListNodesResponse) String() string {
 func (*ListNodesResponse) ProtoMessage() {}
 
 func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[47]
+	mi := &file_varvepb_varve_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3665,7 +3727,7 @@ func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesResponse.ProtoReflect.Descriptor instead.
 func (*ListNodesResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{47}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ListNodesResponse) GetNodes() []*Node {
@@ -3688,7 +3750,7 @@ type DrainNodeRequest struct {
 
 func (x *DrainNodeRequest) Reset() {
 	*x = DrainNodeRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[48]
+	mi := &file_varvepb_varve_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3700,7 +3762,7 @@ func (x *DrainNodeRequest) String() string {
 func (*DrainNodeRequest) ProtoMessage() {}
 
 func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[48]
+	mi := &file_varvepb_varve_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3713,7 +3775,7 @@ func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeRequest.ProtoReflect.Descriptor instead.
 func (*DrainNodeRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{48}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *DrainNodeRequest) GetName() string {
@@ -3746,7 +3808,7 @@ type GetDrainRequest struct {
 
 func (x *GetDrainRequest) Reset() {
 	*x = GetDrainRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[49]
+	mi := &file_varvepb_varve_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3758,7 +3820,7 @@ func (x *GetDrainRequest) String() string {
 func (*GetDrainRequest) ProtoMessage() {}
 
 func (x *GetDrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[49]
+	mi := &file_varvepb_varve_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3771,7 +3833,7 @@ func (x *GetDrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDrainRequest.ProtoReflect.Descriptor instead.
 func (*GetDrainRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{49}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *GetDrainRequest) GetName() string {
@@ -3799,7 +3861,7 @@ type Drain struct {
 
 func (x *Drain) Reset() {
 	*x = Drain{}
-	mi := &file_varvepb_varve_proto_msgTypes[50]
+	mi := &file_varvepb_varve_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3811,7 +3873,7 @@ func (x *Drain) String() string {
 func (*Drain) ProtoMessage() {}
 
 func (x *Drain) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[50]
+	mi := &file_varvepb_varve_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3824,7 +3886,7 @@ func (x *Drain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drain.ProtoReflect.Descriptor instead.
 func (*Drain) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{50}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Drain) GetDraining() bool {
@@ -3884,7 +3946,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[51]
+	mi := &file_varvepb_varve_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3896,7 +3958,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[51]
+	mi := &file_varvepb_varve_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3909,7 +3971,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{51}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *RemoveNodeRequest) GetName() string {
@@ -3951,7 +4013,7 @@ type NodeToRemove struct {
 
 func (x *NodeToRemove) Reset() {
 	*x = NodeToRemove{}
-	mi := &file_varvepb_varve_proto_msgTypes[52]
+	mi := &file_varvepb_varve_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3963,7 +4025,7 @@ func (x *NodeToRemove) String() string {
 func (*NodeToRemove) ProtoMessage() {}
 
 func (x *NodeToRemove) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[52]
+	mi := &file_varvepb_varve_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3976,7 +4038,7 @@ func (x *NodeToRemove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeToRemove.ProtoReflect.Descriptor instead.
 func (*NodeToRemove) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{52}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *NodeToRemove) GetName() string {
@@ -4003,7 +4065,7 @@ type RemoveNodeResponse struct {
 
 func (x *RemoveNodeResponse) Reset() {
 	*x = RemoveNodeResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[53]
+	mi := &file_varvepb_varve_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4015,7 +4077,7 @@ func (x *RemoveNodeResponse) String() string {
 func (*RemoveNodeResponse) ProtoMessage() {}
 
 func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[53]
+	mi := &file_varvepb_varve_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4028,7 +4090,7 @@ func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeResponse.ProtoReflect.Descriptor instead.
 func (*RemoveNodeResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{53}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *RemoveNodeResponse) GetNotes() []string {
@@ -4061,7 +4123,7 @@ type Recovery struct {
 
 func (x *Recovery) Reset() {
 	*x = Recovery{}
-	mi := &file_varvepb_varve_proto_msgTypes[54]
+	mi := &file_varvepb_varve_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4073,7 +4135,7 @@ func (x *Recovery) String() string {
 func (*Recovery) ProtoMessage() {}
 
 func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[54]
+	mi := &file_varvepb_varve_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4086,7 +4148,7 @@ func (x *Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
 func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{54}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Recovery) GetLastVersion() uint64 {
@@ -4156,7 +4218,7 @@ type RecoverNamespaceRequest struct {
 
 func (x *RecoverNamespaceRequest) Reset() {
 	*x = RecoverNamespaceRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[55]
+	mi := &file_varvepb_varve_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4168,7 +4230,7 @@ func (x *RecoverNamespaceRequest) String() string {
 func (*RecoverNamespaceRequest) ProtoMessage() {}
 
 func (x *RecoverNamespaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[55]
+	mi := &file_varvepb_varve_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4181,7 +4243,7 @@ func (x *RecoverNamespaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverNamespaceRequest.ProtoReflect.Descriptor instead.
 func (*RecoverNamespaceRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{55}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *RecoverNamespaceRequest) GetName() string {
@@ -4213,7 +4275,7 @@ type RecoverNamespaceResponse struct {
 
 func (x *RecoverNamespaceResponse) Reset() {
 	*x = RecoverNamespaceResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[56]
+	mi := &file_varvepb_varve_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4225,7 +4287,7 @@ func (x *RecoverNamespaceResponse) String() string {
 func (*RecoverNamespaceResponse) ProtoMessage() {}
 
 func (x *RecoverNamespaceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[56]
+	mi := &file_varvepb_varve_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4238,7 +4300,7 @@ func (x *RecoverNamespaceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverNamespaceResponse.ProtoReflect.Descriptor instead.
 func (*RecoverNamespaceResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{56}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *RecoverNamespaceResponse) GetRecovery() *Recovery {
@@ -4279,7 +4341,7 @@ type RecoverRootRequest struct {
 
 func (x *RecoverRootRequest) Reset() {
 	*x = RecoverRootRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[57]
+	mi := &file_varvepb_varve_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4291,7 +4353,7 @@ func (x *RecoverRootRequest) String() string {
 func (*RecoverRootRequest) ProtoMessage() {}
 
 func (x *RecoverRootRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[57]
+	mi := &file_varvepb_varve_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4304,7 +4366,7 @@ func (x *RecoverRootRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRootRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRootRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{57}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *RecoverRootRequest) GetForce() bool {
@@ -4329,7 +4391,7 @@ type RecoverRootResponse struct {
 
 func (x *RecoverRootResponse) Reset() {
 	*x = RecoverRootResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[58]
+	mi := &file_varvepb_varve_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4341,7 +4403,7 @@ func (x *RecoverRootResponse) String() string {
 func (*RecoverRootResponse) ProtoMessage() {}
 
 func (x *RecoverRootResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[58]
+	mi := &file_varvepb_varve_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4354,7 +4416,7 @@ func (x *RecoverRootResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRootResponse.ProtoReflect.Descriptor instead.
 func (*RecoverRootResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{58}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *RecoverRootResponse) GetSurvivor() string {
@@ -4401,7 +4463,7 @@ type OkToStopRequest struct {
 
 func (x *OkToStopRequest) Reset() {
 	*x = OkToStopRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[59]
+	mi := &file_varvepb_varve_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4413,7 +4475,7 @@ func (x *OkToStopRequest) String() string {
 func (*OkToStopRequest) ProtoMessage() {}
 
 func (x *OkToStopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[59]
+	mi := &file_varvepb_varve_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4426,7 +4488,7 @@ func (x *OkToStopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OkToStopRequest.ProtoReflect.Descriptor instead.
 func (*OkToStopRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{59}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *OkToStopRequest) GetNames() []string {
@@ -4447,7 +4509,7 @@ type OkToStopResponse struct {
 
 func (x *OkToStopResponse) Reset() {
 	*x = OkToStopResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[60]
+	mi := &file_varvepb_varve_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4459,7 +4521,7 @@ func (x *OkToStopResponse) String() string {
 func (*OkToStopResponse) ProtoMessage() {}
 
 func (x *OkToStopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[60]
+	mi := &file_varvepb_varve_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4472,7 +4534,7 @@ func (x *OkToStopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OkToStopResponse.ProtoReflect.Descriptor instead.
 func (*OkToStopResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{60}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *OkToStopResponse) GetOk() bool {
@@ -4505,7 +4567,7 @@ type MaintainNodesRequest struct {
 
 func (x *MaintainNodesRequest) Reset() {
 	*x = MaintainNodesRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[61]
+	mi := &file_varvepb_varve_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4517,7 +4579,7 @@ func (x *MaintainNodesRequest) String() string {
 func (*MaintainNodesRequest) ProtoMessage() {}
 
 func (x *MaintainNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[61]
+	mi := &file_varvepb_varve_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4530,7 +4592,7 @@ func (x *MaintainNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaintainNodesRequest.ProtoReflect.Descriptor instead.
 func (*MaintainNodesRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{61}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *MaintainNodesRequest) GetNames() []string {
@@ -4579,7 +4641,7 @@ type MaintainNodesResponse struct {
 
 func (x *MaintainNodesResponse) Reset() {
 	*x = MaintainNodesResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[62]
+	mi := &file_varvepb_varve_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4591,7 +4653,7 @@ func (x *MaintainNodesResponse) String() string {
 func (*MaintainNodesResponse) ProtoMessage() {}
 
 func (x *MaintainNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[62]
+	mi := &file_varvepb_varve_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4604,7 +4666,7 @@ func (x *MaintainNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaintainNodesResponse.ProtoReflect.Descriptor instead.
 func (*MaintainNodesResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{62}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *MaintainNodesResponse) GetNames() []string {
@@ -4632,7 +4694,7 @@ type Scheme struct {
 
 func (x *Scheme) Reset() {
 	*x = Scheme{}
-	mi := &file_varvepb_varve_proto_msgTypes[63]
+	mi := &file_varvepb_varve_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4644,7 +4706,7 @@ func (x *Scheme) String() string {
 func (*Scheme) ProtoMessage() {}
 
 func (x *Scheme) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[63]
+	mi := &file_varvepb_varve_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4657,7 +4719,7 @@ func (x *Scheme) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scheme.ProtoReflect.Descriptor instead.
 func (*Scheme) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{63}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *Scheme) GetData() uint32 {
@@ -4695,6 +4757,8 @@ type Settings struct {
 	QuotaBytes *uint64 `protobuf:"varint,120,opt,name=quota_bytes,json=quotaBytes,proto3,oneof" json:"quota_bytes,omitempty"`
 	// Whether max_staged_bytes also stops a job that is still being written. Unset, it does only if that is below its default.
 	HardCap *bool `protobuf:"varint,160,opt,name=hard_cap,json=hardCap,proto3,oneof" json:"hard_cap,omitempty"`
+	// Only its admins make versions, and a writer removes only its own branches. It needs level 3.
+	Protected *bool `protobuf:"varint,195,opt,name=protected,proto3,oneof" json:"protected,omitempty"`
 	// Of the versions that keep_versions and keep_for_ms let go, the last of each hour (UTC) stays until it was replaced keep_hourly_ms ago,
 	// and the last of each day for keep_daily_ms. They are invalid without one of those limits, and below level 3.
 	KeepHourlyMs  *uint64 `protobuf:"varint,121,opt,name=keep_hourly_ms,json=keepHourlyMs,proto3,oneof" json:"keep_hourly_ms,omitempty"`
@@ -4705,7 +4769,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_varvepb_varve_proto_msgTypes[64]
+	mi := &file_varvepb_varve_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4717,7 +4781,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[64]
+	mi := &file_varvepb_varve_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4730,7 +4794,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{64}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *Settings) GetProtection() string {
@@ -4803,6 +4867,13 @@ func (x *Settings) GetHardCap() bool {
 	return false
 }
 
+func (x *Settings) GetProtected() bool {
+	if x != nil && x.Protected != nil {
+		return *x.Protected
+	}
+	return false
+}
+
 func (x *Settings) GetKeepHourlyMs() uint64 {
 	if x != nil && x.KeepHourlyMs != nil {
 		return *x.KeepHourlyMs
@@ -4857,6 +4928,8 @@ type Namespace struct {
 	Origin *uint64 `protobuf:"varint,270,opt,name=origin,proto3,oneof" json:"origin,omitempty"`
 	// Set while it is a mirror, and so takes no writes but imports. ListNamespaces sets it, without describing, for any that began as one.
 	Mirror *Mirror `protobuf:"bytes,271,opt,name=mirror,proto3" json:"mirror,omitempty"`
+	// That of the cluster, from 3 on.
+	ClusterLevel uint32 `protobuf:"varint,195,opt,name=cluster_level,json=clusterLevel,proto3" json:"cluster_level,omitempty"`
 	// The caller may read only a part of it, and so is told nothing that counts the rest. FindBlocks finds nothing for such a caller.
 	Limited bool `protobuf:"varint,175,opt,name=limited,proto3" json:"limited,omitempty"`
 	// How many versions before the oldest are kept as the last of their hour or day.
@@ -4867,7 +4940,7 @@ type Namespace struct {
 
 func (x *Namespace) Reset() {
 	*x = Namespace{}
-	mi := &file_varvepb_varve_proto_msgTypes[65]
+	mi := &file_varvepb_varve_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4879,7 +4952,7 @@ func (x *Namespace) String() string {
 func (*Namespace) ProtoMessage() {}
 
 func (x *Namespace) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[65]
+	mi := &file_varvepb_varve_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4892,7 +4965,7 @@ func (x *Namespace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Namespace.ProtoReflect.Descriptor instead.
 func (*Namespace) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{65}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *Namespace) GetName() string {
@@ -5063,6 +5136,13 @@ func (x *Namespace) GetMirror() *Mirror {
 	return nil
 }
 
+func (x *Namespace) GetClusterLevel() uint32 {
+	if x != nil {
+		return x.ClusterLevel
+	}
+	return 0
+}
+
 func (x *Namespace) GetLimited() bool {
 	if x != nil {
 		return x.Limited
@@ -5096,7 +5176,7 @@ type CreateNamespaceRequest struct {
 
 func (x *CreateNamespaceRequest) Reset() {
 	*x = CreateNamespaceRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[66]
+	mi := &file_varvepb_varve_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5108,7 +5188,7 @@ func (x *CreateNamespaceRequest) String() string {
 func (*CreateNamespaceRequest) ProtoMessage() {}
 
 func (x *CreateNamespaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[66]
+	mi := &file_varvepb_varve_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5121,7 +5201,7 @@ func (x *CreateNamespaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateNamespaceRequest.ProtoReflect.Descriptor instead.
 func (*CreateNamespaceRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{66}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *CreateNamespaceRequest) GetName() string {
@@ -5182,7 +5262,7 @@ type GetNamespaceRequest struct {
 
 func (x *GetNamespaceRequest) Reset() {
 	*x = GetNamespaceRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[67]
+	mi := &file_varvepb_varve_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5194,7 +5274,7 @@ func (x *GetNamespaceRequest) String() string {
 func (*GetNamespaceRequest) ProtoMessage() {}
 
 func (x *GetNamespaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[67]
+	mi := &file_varvepb_varve_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5207,7 +5287,7 @@ func (x *GetNamespaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNamespaceRequest.ProtoReflect.Descriptor instead.
 func (*GetNamespaceRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{67}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *GetNamespaceRequest) GetName() string {
@@ -5227,7 +5307,7 @@ type ListNamespacesRequest struct {
 
 func (x *ListNamespacesRequest) Reset() {
 	*x = ListNamespacesRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[68]
+	mi := &file_varvepb_varve_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5239,7 +5319,7 @@ func (x *ListNamespacesRequest) String() string {
 func (*ListNamespacesRequest) ProtoMessage() {}
 
 func (x *ListNamespacesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[68]
+	mi := &file_varvepb_varve_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5252,7 +5332,7 @@ func (x *ListNamespacesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNamespacesRequest.ProtoReflect.Descriptor instead.
 func (*ListNamespacesRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{68}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *ListNamespacesRequest) GetDescribe() bool {
@@ -5272,7 +5352,7 @@ type ListNamespacesResponse struct {
 
 func (x *ListNamespacesResponse) Reset() {
 	*x = ListNamespacesResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[69]
+	mi := &file_varvepb_varve_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5284,7 +5364,7 @@ func (x *ListNamespacesResponse) String() string {
 func (*ListNamespacesResponse) ProtoMessage() {}
 
 func (x *ListNamespacesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[69]
+	mi := &file_varvepb_varve_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5297,7 +5377,7 @@ func (x *ListNamespacesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNamespacesResponse.ProtoReflect.Descriptor instead.
 func (*ListNamespacesResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{69}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *ListNamespacesResponse) GetNamespaces() []*Namespace {
@@ -5320,7 +5400,7 @@ type UpdateNamespaceRequest struct {
 
 func (x *UpdateNamespaceRequest) Reset() {
 	*x = UpdateNamespaceRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[70]
+	mi := &file_varvepb_varve_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5332,7 +5412,7 @@ func (x *UpdateNamespaceRequest) String() string {
 func (*UpdateNamespaceRequest) ProtoMessage() {}
 
 func (x *UpdateNamespaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[70]
+	mi := &file_varvepb_varve_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5345,7 +5425,7 @@ func (x *UpdateNamespaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateNamespaceRequest.ProtoReflect.Descriptor instead.
 func (*UpdateNamespaceRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{70}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *UpdateNamespaceRequest) GetName() string {
@@ -5393,7 +5473,7 @@ type DeleteNamespaceRequest struct {
 
 func (x *DeleteNamespaceRequest) Reset() {
 	*x = DeleteNamespaceRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[71]
+	mi := &file_varvepb_varve_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5405,7 +5485,7 @@ func (x *DeleteNamespaceRequest) String() string {
 func (*DeleteNamespaceRequest) ProtoMessage() {}
 
 func (x *DeleteNamespaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[71]
+	mi := &file_varvepb_varve_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5418,7 +5498,7 @@ func (x *DeleteNamespaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteNamespaceRequest.ProtoReflect.Descriptor instead.
 func (*DeleteNamespaceRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{71}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *DeleteNamespaceRequest) GetName() string {
@@ -5464,7 +5544,7 @@ type DeleteNamespaceResponse struct {
 
 func (x *DeleteNamespaceResponse) Reset() {
 	*x = DeleteNamespaceResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[72]
+	mi := &file_varvepb_varve_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5476,7 +5556,7 @@ func (x *DeleteNamespaceResponse) String() string {
 func (*DeleteNamespaceResponse) ProtoMessage() {}
 
 func (x *DeleteNamespaceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[72]
+	mi := &file_varvepb_varve_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5489,7 +5569,7 @@ func (x *DeleteNamespaceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteNamespaceResponse.ProtoReflect.Descriptor instead.
 func (*DeleteNamespaceResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{72}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{73}
 }
 
 // Change is one part of a commit. The order of changes does not matter: sources are read as they were
@@ -5521,7 +5601,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_varvepb_varve_proto_msgTypes[73]
+	mi := &file_varvepb_varve_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5533,7 +5613,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[73]
+	mi := &file_varvepb_varve_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5546,7 +5626,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{73}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *Change) GetPath() string {
@@ -5666,7 +5746,7 @@ type Seen struct {
 
 func (x *Seen) Reset() {
 	*x = Seen{}
-	mi := &file_varvepb_varve_proto_msgTypes[74]
+	mi := &file_varvepb_varve_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5678,7 +5758,7 @@ func (x *Seen) String() string {
 func (*Seen) ProtoMessage() {}
 
 func (x *Seen) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[74]
+	mi := &file_varvepb_varve_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5691,7 +5771,7 @@ func (x *Seen) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seen.ProtoReflect.Descriptor instead.
 func (*Seen) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{74}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *Seen) GetVersion() uint64 {
@@ -5727,7 +5807,7 @@ type Put struct {
 
 func (x *Put) Reset() {
 	*x = Put{}
-	mi := &file_varvepb_varve_proto_msgTypes[75]
+	mi := &file_varvepb_varve_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5739,7 +5819,7 @@ func (x *Put) String() string {
 func (*Put) ProtoMessage() {}
 
 func (x *Put) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[75]
+	mi := &file_varvepb_varve_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5752,7 +5832,7 @@ func (x *Put) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Put.ProtoReflect.Descriptor instead.
 func (*Put) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{75}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *Put) GetContentType() string {
@@ -5807,7 +5887,7 @@ type Delete struct {
 
 func (x *Delete) Reset() {
 	*x = Delete{}
-	mi := &file_varvepb_varve_proto_msgTypes[76]
+	mi := &file_varvepb_varve_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5819,7 +5899,7 @@ func (x *Delete) String() string {
 func (*Delete) ProtoMessage() {}
 
 func (x *Delete) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[76]
+	mi := &file_varvepb_varve_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5832,7 +5912,7 @@ func (x *Delete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delete.ProtoReflect.Descriptor instead.
 func (*Delete) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{76}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *Delete) GetMissingOk() bool {
@@ -5855,7 +5935,7 @@ type Copy struct {
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_varvepb_varve_proto_msgTypes[77]
+	mi := &file_varvepb_varve_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5867,7 +5947,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[77]
+	mi := &file_varvepb_varve_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5880,7 +5960,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{77}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *Copy) GetFrom() string {
@@ -5922,7 +6002,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_varvepb_varve_proto_msgTypes[78]
+	mi := &file_varvepb_varve_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5934,7 +6014,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[78]
+	mi := &file_varvepb_varve_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5947,7 +6027,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{78}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *Restore) GetFromRef() string {
@@ -5967,19 +6047,23 @@ type CommitOptions struct {
 	Author string `protobuf:"bytes,5,opt,name=author,proto3" json:"author,omitempty"`
 	// The name of the caller's key. The gateway sets it, whatever the caller gave.
 	Committer string `protobuf:"bytes,12,opt,name=committer,proto3" json:"committer,omitempty"`
+	// From level 3 on, the gateway sets this too: that key is an admin of the namespace.
+	ByAdmin bool `protobuf:"varint,196,opt,name=by_admin,json=byAdmin,proto3" json:"by_admin,omitempty"`
 	// If set, the idempotency key compares these 32 bytes instead of the changes. It is for a caller that works its changes
 	// out from the newest version, and so would send others in a repeat.
 	KeyDigest []byte `protobuf:"bytes,105,opt,name=key_digest,json=keyDigest,proto3" json:"key_digest,omitempty"`
 	// For a write to a branch or transaction: 16 random bytes, the same in all its attempts, whatever their IDs. The stores' check of
 	// a large write then goes on from one attempt to the next, and serves no other write.
-	WriteName     []byte `protobuf:"bytes,521,opt,name=write_name,json=writeName,proto3" json:"write_name,omitempty"`
+	WriteName []byte `protobuf:"bytes,521,opt,name=write_name,json=writeName,proto3" json:"write_name,omitempty"`
+	// Each is KEY=VALUE, and no key comes twice: at most 32, of 4,096 bytes in all. An idempotency key does not compare them. They need level 3.
+	Labels        []string `protobuf:"bytes,195,rep,name=labels,proto3" json:"labels,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CommitOptions) Reset() {
 	*x = CommitOptions{}
-	mi := &file_varvepb_varve_proto_msgTypes[79]
+	mi := &file_varvepb_varve_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5991,7 +6075,7 @@ func (x *CommitOptions) String() string {
 func (*CommitOptions) ProtoMessage() {}
 
 func (x *CommitOptions) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[79]
+	mi := &file_varvepb_varve_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6004,7 +6088,7 @@ func (x *CommitOptions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitOptions.ProtoReflect.Descriptor instead.
 func (*CommitOptions) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{79}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *CommitOptions) GetRequestId() *RequestId {
@@ -6049,6 +6133,13 @@ func (x *CommitOptions) GetCommitter() string {
 	return ""
 }
 
+func (x *CommitOptions) GetByAdmin() bool {
+	if x != nil {
+		return x.ByAdmin
+	}
+	return false
+}
+
 func (x *CommitOptions) GetKeyDigest() []byte {
 	if x != nil {
 		return x.KeyDigest
@@ -6059,6 +6150,13 @@ func (x *CommitOptions) GetKeyDigest() []byte {
 func (x *CommitOptions) GetWriteName() []byte {
 	if x != nil {
 		return x.WriteName
+	}
+	return nil
+}
+
+func (x *CommitOptions) GetLabels() []string {
+	if x != nil {
+		return x.Labels
 	}
 	return nil
 }
@@ -6079,7 +6177,7 @@ type CommitRequest struct {
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[80]
+	mi := &file_varvepb_varve_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6091,7 +6189,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[80]
+	mi := &file_varvepb_varve_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6104,7 +6202,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{80}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *CommitRequest) GetNamespace() string {
@@ -6166,7 +6264,7 @@ type PublishPart struct {
 
 func (x *PublishPart) Reset() {
 	*x = PublishPart{}
-	mi := &file_varvepb_varve_proto_msgTypes[81]
+	mi := &file_varvepb_varve_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6178,7 +6276,7 @@ func (x *PublishPart) String() string {
 func (*PublishPart) ProtoMessage() {}
 
 func (x *PublishPart) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[81]
+	mi := &file_varvepb_varve_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6191,7 +6289,7 @@ func (x *PublishPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishPart.ProtoReflect.Descriptor instead.
 func (*PublishPart) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{81}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *PublishPart) GetPart() isPublishPart_Part {
@@ -6293,7 +6391,7 @@ type SettleRequest struct {
 
 func (x *SettleRequest) Reset() {
 	*x = SettleRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[82]
+	mi := &file_varvepb_varve_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6305,7 +6403,7 @@ func (x *SettleRequest) String() string {
 func (*SettleRequest) ProtoMessage() {}
 
 func (x *SettleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[82]
+	mi := &file_varvepb_varve_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6318,7 +6416,7 @@ func (x *SettleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleRequest.ProtoReflect.Descriptor instead.
 func (*SettleRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{82}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *SettleRequest) GetNamespace() string {
@@ -6346,7 +6444,7 @@ type StatRequest struct {
 
 func (x *StatRequest) Reset() {
 	*x = StatRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[83]
+	mi := &file_varvepb_varve_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6358,7 +6456,7 @@ func (x *StatRequest) String() string {
 func (*StatRequest) ProtoMessage() {}
 
 func (x *StatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[83]
+	mi := &file_varvepb_varve_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6371,7 +6469,7 @@ func (x *StatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatRequest.ProtoReflect.Descriptor instead.
 func (*StatRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{83}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *StatRequest) GetNamespace() string {
@@ -6407,7 +6505,7 @@ type StatResponse struct {
 
 func (x *StatResponse) Reset() {
 	*x = StatResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[84]
+	mi := &file_varvepb_varve_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6419,7 +6517,7 @@ func (x *StatResponse) String() string {
 func (*StatResponse) ProtoMessage() {}
 
 func (x *StatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[84]
+	mi := &file_varvepb_varve_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6432,7 +6530,7 @@ func (x *StatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatResponse.ProtoReflect.Descriptor instead.
 func (*StatResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{84}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *StatResponse) GetFile() *File {
@@ -6483,7 +6581,7 @@ type File struct {
 
 func (x *File) Reset() {
 	*x = File{}
-	mi := &file_varvepb_varve_proto_msgTypes[85]
+	mi := &file_varvepb_varve_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6495,7 +6593,7 @@ func (x *File) String() string {
 func (*File) ProtoMessage() {}
 
 func (x *File) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[85]
+	mi := &file_varvepb_varve_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6508,7 +6606,7 @@ func (x *File) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use File.ProtoReflect.Descriptor instead.
 func (*File) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{85}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *File) GetPath() string {
@@ -6599,7 +6697,7 @@ type Block struct {
 
 func (x *Block) Reset() {
 	*x = Block{}
-	mi := &file_varvepb_varve_proto_msgTypes[86]
+	mi := &file_varvepb_varve_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6611,7 +6709,7 @@ func (x *Block) String() string {
 func (*Block) ProtoMessage() {}
 
 func (x *Block) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[86]
+	mi := &file_varvepb_varve_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6624,7 +6722,7 @@ func (x *Block) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Block.ProtoReflect.Descriptor instead.
 func (*Block) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{86}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *Block) GetSha256() string {
@@ -6685,7 +6783,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[87]
+	mi := &file_varvepb_varve_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6697,7 +6795,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[87]
+	mi := &file_varvepb_varve_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6710,7 +6808,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{87}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *ListRequest) GetNamespace() string {
@@ -6796,7 +6894,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[88]
+	mi := &file_varvepb_varve_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6808,7 +6906,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[88]
+	mi := &file_varvepb_varve_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6821,7 +6919,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{88}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *ListResponse) GetFiles() []*File {
@@ -6880,7 +6978,7 @@ type ReadFilesRequest struct {
 
 func (x *ReadFilesRequest) Reset() {
 	*x = ReadFilesRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[89]
+	mi := &file_varvepb_varve_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6892,7 +6990,7 @@ func (x *ReadFilesRequest) String() string {
 func (*ReadFilesRequest) ProtoMessage() {}
 
 func (x *ReadFilesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[89]
+	mi := &file_varvepb_varve_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6905,7 +7003,7 @@ func (x *ReadFilesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFilesRequest.ProtoReflect.Descriptor instead.
 func (*ReadFilesRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{89}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *ReadFilesRequest) GetNamespace() string {
@@ -6948,7 +7046,7 @@ type ReadFilesResponse struct {
 
 func (x *ReadFilesResponse) Reset() {
 	*x = ReadFilesResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[90]
+	mi := &file_varvepb_varve_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6960,7 +7058,7 @@ func (x *ReadFilesResponse) String() string {
 func (*ReadFilesResponse) ProtoMessage() {}
 
 func (x *ReadFilesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[90]
+	mi := &file_varvepb_varve_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6973,7 +7071,7 @@ func (x *ReadFilesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFilesResponse.ProtoReflect.Descriptor instead.
 func (*ReadFilesResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{90}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *ReadFilesResponse) GetContents() []*Content {
@@ -7004,7 +7102,7 @@ type Content struct {
 
 func (x *Content) Reset() {
 	*x = Content{}
-	mi := &file_varvepb_varve_proto_msgTypes[91]
+	mi := &file_varvepb_varve_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7016,7 +7114,7 @@ func (x *Content) String() string {
 func (*Content) ProtoMessage() {}
 
 func (x *Content) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[91]
+	mi := &file_varvepb_varve_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7029,7 +7127,7 @@ func (x *Content) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Content.ProtoReflect.Descriptor instead.
 func (*Content) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{91}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *Content) GetFile() *File {
@@ -7056,9 +7154,11 @@ func (x *Content) GetError() *Error {
 type CreateSnapshotRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Namespace string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
-	Ref       string                 `protobuf:"bytes,2,opt,name=ref,proto3" json:"ref,omitempty"`
-	Name      string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
-	RequestId *RequestId             `protobuf:"bytes,4,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// As in CommitOptions. A repeat must give the same.
+	Labels    []string   `protobuf:"bytes,195,rep,name=labels,proto3" json:"labels,omitempty"`
+	Ref       string     `protobuf:"bytes,2,opt,name=ref,proto3" json:"ref,omitempty"`
+	Name      string     `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	RequestId *RequestId `protobuf:"bytes,4,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// Makes a snapshot of only this folder, which ends in "/" and must have a file. It is invalid below level 3.
 	Folder        string `protobuf:"bytes,120,opt,name=folder,proto3" json:"folder,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -7067,7 +7167,7 @@ type CreateSnapshotRequest struct {
 
 func (x *CreateSnapshotRequest) Reset() {
 	*x = CreateSnapshotRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[92]
+	mi := &file_varvepb_varve_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7079,7 +7179,7 @@ func (x *CreateSnapshotRequest) String() string {
 func (*CreateSnapshotRequest) ProtoMessage() {}
 
 func (x *CreateSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[92]
+	mi := &file_varvepb_varve_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7092,7 +7192,7 @@ func (x *CreateSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*CreateSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{92}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *CreateSnapshotRequest) GetNamespace() string {
@@ -7100,6 +7200,13 @@ func (x *CreateSnapshotRequest) GetNamespace() string {
 		return x.Namespace
 	}
 	return ""
+}
+
+func (x *CreateSnapshotRequest) GetLabels() []string {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
 }
 
 func (x *CreateSnapshotRequest) GetRef() string {
@@ -7141,7 +7248,7 @@ type DeleteSnapshotRequest struct {
 
 func (x *DeleteSnapshotRequest) Reset() {
 	*x = DeleteSnapshotRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[93]
+	mi := &file_varvepb_varve_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7153,7 +7260,7 @@ func (x *DeleteSnapshotRequest) String() string {
 func (*DeleteSnapshotRequest) ProtoMessage() {}
 
 func (x *DeleteSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[93]
+	mi := &file_varvepb_varve_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7166,7 +7273,7 @@ func (x *DeleteSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*DeleteSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{93}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *DeleteSnapshotRequest) GetNamespace() string {
@@ -7193,6 +7300,8 @@ func (x *DeleteSnapshotRequest) GetRequestId() *RequestId {
 type ListSnapshotsRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Namespace string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	// With `removed`, as in a FeedRequest.
+	TakesLabels bool `protobuf:"varint,195,opt,name=takes_labels,json=takesLabels,proto3" json:"takes_labels,omitempty"`
 	// The first name to list: the `next` of the page before.
 	From string `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
 	// Also lists those that have been removed, whose names stay taken.
@@ -7205,7 +7314,7 @@ type ListSnapshotsRequest struct {
 
 func (x *ListSnapshotsRequest) Reset() {
 	*x = ListSnapshotsRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[94]
+	mi := &file_varvepb_varve_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7217,7 +7326,7 @@ func (x *ListSnapshotsRequest) String() string {
 func (*ListSnapshotsRequest) ProtoMessage() {}
 
 func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[94]
+	mi := &file_varvepb_varve_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7230,7 +7339,7 @@ func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{94}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *ListSnapshotsRequest) GetNamespace() string {
@@ -7238,6 +7347,13 @@ func (x *ListSnapshotsRequest) GetNamespace() string {
 		return x.Namespace
 	}
 	return ""
+}
+
+func (x *ListSnapshotsRequest) GetTakesLabels() bool {
+	if x != nil {
+		return x.TakesLabels
+	}
+	return false
 }
 
 func (x *ListSnapshotsRequest) GetFrom() string {
@@ -7271,7 +7387,7 @@ type ListSnapshotsResponse struct {
 
 func (x *ListSnapshotsResponse) Reset() {
 	*x = ListSnapshotsResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[95]
+	mi := &file_varvepb_varve_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7283,7 +7399,7 @@ func (x *ListSnapshotsResponse) String() string {
 func (*ListSnapshotsResponse) ProtoMessage() {}
 
 func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[95]
+	mi := &file_varvepb_varve_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7296,7 +7412,7 @@ func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsResponse.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{95}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{96}
 }
 
 func (x *ListSnapshotsResponse) GetSnapshots() []*Snapshot {
@@ -7319,8 +7435,9 @@ type Snapshot struct {
 	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	CreatedUnixMs int64                  `protobuf:"varint,3,opt,name=created_unix_ms,json=createdUnixMs,proto3" json:"created_unix_ms,omitempty"`
 	// When its version was committed; 0 for version 0.
-	CommittedUnixMs int64 `protobuf:"varint,4,opt,name=committed_unix_ms,json=committedUnixMs,proto3" json:"committed_unix_ms,omitempty"`
-	Removed         bool  `protobuf:"varint,270,opt,name=removed,proto3" json:"removed,omitempty"`
+	CommittedUnixMs int64    `protobuf:"varint,4,opt,name=committed_unix_ms,json=committedUnixMs,proto3" json:"committed_unix_ms,omitempty"`
+	Labels          []string `protobuf:"bytes,195,rep,name=labels,proto3" json:"labels,omitempty"`
+	Removed         bool     `protobuf:"varint,270,opt,name=removed,proto3" json:"removed,omitempty"`
 	// Set if it has only this folder, which ends in "/".
 	Folder        string `protobuf:"bytes,120,opt,name=folder,proto3" json:"folder,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -7329,7 +7446,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_varvepb_varve_proto_msgTypes[96]
+	mi := &file_varvepb_varve_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7341,7 +7458,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[96]
+	mi := &file_varvepb_varve_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7354,7 +7471,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{96}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{97}
 }
 
 func (x *Snapshot) GetName() string {
@@ -7385,6 +7502,13 @@ func (x *Snapshot) GetCommittedUnixMs() int64 {
 	return 0
 }
 
+func (x *Snapshot) GetLabels() []string {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
 func (x *Snapshot) GetRemoved() bool {
 	if x != nil {
 		return x.Removed
@@ -7409,14 +7533,16 @@ type LogRequest struct {
 	// The `next` of the page before.
 	From uint64 `protobuf:"varint,4,opt,name=from,proto3" json:"from,omitempty"`
 	// At most 1,000; 0 means 100. A page may be shorter, even empty, and still not be the last.
-	Limit         uint32 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`
+	Limit uint32 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`
+	// Only commits that have all of these. Each is KEY=VALUE, or a KEY with any value.
+	Labels        []string `protobuf:"bytes,195,rep,name=labels,proto3" json:"labels,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LogRequest) Reset() {
 	*x = LogRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[97]
+	mi := &file_varvepb_varve_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7428,7 +7554,7 @@ func (x *LogRequest) String() string {
 func (*LogRequest) ProtoMessage() {}
 
 func (x *LogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[97]
+	mi := &file_varvepb_varve_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7441,7 +7567,7 @@ func (x *LogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRequest.ProtoReflect.Descriptor instead.
 func (*LogRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{97}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{98}
 }
 
 func (x *LogRequest) GetNamespace() string {
@@ -7479,6 +7605,13 @@ func (x *LogRequest) GetLimit() uint32 {
 	return 0
 }
 
+func (x *LogRequest) GetLabels() []string {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
 type LogResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Newest first, as far back as versions are retained.
@@ -7491,7 +7624,7 @@ type LogResponse struct {
 
 func (x *LogResponse) Reset() {
 	*x = LogResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[98]
+	mi := &file_varvepb_varve_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7503,7 +7636,7 @@ func (x *LogResponse) String() string {
 func (*LogResponse) ProtoMessage() {}
 
 func (x *LogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[98]
+	mi := &file_varvepb_varve_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7516,7 +7649,7 @@ func (x *LogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogResponse.ProtoReflect.Descriptor instead.
 func (*LogResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{98}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{99}
 }
 
 func (x *LogResponse) GetEntries() []*LogEntry {
@@ -7548,6 +7681,8 @@ type LogEntry struct {
 	Expired bool `protobuf:"varint,7,opt,name=expired,proto3" json:"expired,omitempty"`
 	// The name of the key that made the commit. Unlike the author, it cannot be chosen.
 	Committer string `protobuf:"bytes,12,opt,name=committer,proto3" json:"committer,omitempty"`
+	// Each is KEY=VALUE.
+	Labels []string `protobuf:"bytes,195,rep,name=labels,proto3" json:"labels,omitempty"`
 	// The entry stands for all the commits since the kept version before it, which have been thinned out. In a folder's log, the folder
 	// may differ from that one's. In a file's log, the file was deleted by then. The other fields are of this version's own commit.
 	Thinned bool `protobuf:"varint,120,opt,name=thinned,proto3" json:"thinned,omitempty"`
@@ -7561,7 +7696,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_varvepb_varve_proto_msgTypes[99]
+	mi := &file_varvepb_varve_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7573,7 +7708,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[99]
+	mi := &file_varvepb_varve_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7586,7 +7721,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{99}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{100}
 }
 
 func (x *LogEntry) GetVersion() uint64 {
@@ -7645,6 +7780,13 @@ func (x *LogEntry) GetCommitter() string {
 	return ""
 }
 
+func (x *LogEntry) GetLabels() []string {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
 func (x *LogEntry) GetThinned() bool {
 	if x != nil {
 		return x.Thinned
@@ -7680,7 +7822,7 @@ type Kept struct {
 
 func (x *Kept) Reset() {
 	*x = Kept{}
-	mi := &file_varvepb_varve_proto_msgTypes[100]
+	mi := &file_varvepb_varve_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7692,7 +7834,7 @@ func (x *Kept) String() string {
 func (*Kept) ProtoMessage() {}
 
 func (x *Kept) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[100]
+	mi := &file_varvepb_varve_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7705,7 +7847,7 @@ func (x *Kept) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Kept.ProtoReflect.Descriptor instead.
 func (*Kept) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{100}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{101}
 }
 
 func (x *Kept) GetVersion() uint64 {
@@ -7743,7 +7885,7 @@ type MeasureHistoryRequest struct {
 
 func (x *MeasureHistoryRequest) Reset() {
 	*x = MeasureHistoryRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[101]
+	mi := &file_varvepb_varve_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7755,7 +7897,7 @@ func (x *MeasureHistoryRequest) String() string {
 func (*MeasureHistoryRequest) ProtoMessage() {}
 
 func (x *MeasureHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[101]
+	mi := &file_varvepb_varve_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7768,7 +7910,7 @@ func (x *MeasureHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeasureHistoryRequest.ProtoReflect.Descriptor instead.
 func (*MeasureHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{101}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{102}
 }
 
 func (x *MeasureHistoryRequest) GetNamespace() string {
@@ -7814,7 +7956,7 @@ type MeasureHistoryResponse struct {
 
 func (x *MeasureHistoryResponse) Reset() {
 	*x = MeasureHistoryResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[102]
+	mi := &file_varvepb_varve_proto_msgTypes[103]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7826,7 +7968,7 @@ func (x *MeasureHistoryResponse) String() string {
 func (*MeasureHistoryResponse) ProtoMessage() {}
 
 func (x *MeasureHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[102]
+	mi := &file_varvepb_varve_proto_msgTypes[103]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7839,7 +7981,7 @@ func (x *MeasureHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeasureHistoryResponse.ProtoReflect.Descriptor instead.
 func (*MeasureHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{102}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{103}
 }
 
 func (x *MeasureHistoryResponse) GetFolders() []*FolderHistory {
@@ -7889,7 +8031,7 @@ type FolderHistory struct {
 
 func (x *FolderHistory) Reset() {
 	*x = FolderHistory{}
-	mi := &file_varvepb_varve_proto_msgTypes[103]
+	mi := &file_varvepb_varve_proto_msgTypes[104]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7901,7 +8043,7 @@ func (x *FolderHistory) String() string {
 func (*FolderHistory) ProtoMessage() {}
 
 func (x *FolderHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[103]
+	mi := &file_varvepb_varve_proto_msgTypes[104]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7914,7 +8056,7 @@ func (x *FolderHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FolderHistory.ProtoReflect.Descriptor instead.
 func (*FolderHistory) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{103}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{104}
 }
 
 func (x *FolderHistory) GetPath() string {
@@ -7972,7 +8114,7 @@ type SnapshotHistory struct {
 
 func (x *SnapshotHistory) Reset() {
 	*x = SnapshotHistory{}
-	mi := &file_varvepb_varve_proto_msgTypes[104]
+	mi := &file_varvepb_varve_proto_msgTypes[105]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7984,7 +8126,7 @@ func (x *SnapshotHistory) String() string {
 func (*SnapshotHistory) ProtoMessage() {}
 
 func (x *SnapshotHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[104]
+	mi := &file_varvepb_varve_proto_msgTypes[105]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7997,7 +8139,7 @@ func (x *SnapshotHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotHistory.ProtoReflect.Descriptor instead.
 func (*SnapshotHistory) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{104}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{105}
 }
 
 func (x *SnapshotHistory) GetName() string {
@@ -8028,6 +8170,185 @@ func (x *SnapshotHistory) GetOwnBytes() uint64 {
 	return 0
 }
 
+type WatchRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Namespace string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	// Only versions that changed something in this folder, which ends in "/". Empty for all.
+	Folder string `protobuf:"bytes,2,opt,name=folder,proto3" json:"folder,omitempty"`
+	// The `reached` of the last reply, or any version that the caller has dealt with. Without it, the reply only names the newest.
+	// It is not_found if later ones have expired, and damaged, with `lost_version`, if a recovery has lost this one.
+	After *uint64 `protobuf:"varint,3,opt,name=after,proto3,oneof" json:"after,omitempty"`
+	// How long to wait for a version: at most 30,000, and 0 means 5,000. A reply may come sooner, and still be empty.
+	WaitMs        uint32 `protobuf:"varint,4,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchRequest) Reset() {
+	*x = WatchRequest{}
+	mi := &file_varvepb_varve_proto_msgTypes[106]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchRequest) ProtoMessage() {}
+
+func (x *WatchRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_varvepb_varve_proto_msgTypes[106]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
+func (*WatchRequest) Descriptor() ([]byte, []int) {
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{106}
+}
+
+func (x *WatchRequest) GetNamespace() string {
+	if x != nil {
+		return x.Namespace
+	}
+	return ""
+}
+
+func (x *WatchRequest) GetFolder() string {
+	if x != nil {
+		return x.Folder
+	}
+	return ""
+}
+
+func (x *WatchRequest) GetAfter() uint64 {
+	if x != nil && x.After != nil {
+		return *x.After
+	}
+	return 0
+}
+
+func (x *WatchRequest) GetWaitMs() uint32 {
+	if x != nil {
+		return x.WaitMs
+	}
+	return 0
+}
+
+type WatchResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Oldest first.
+	Versions []*WatchedVersion `protobuf:"bytes,1,rep,name=versions,proto3" json:"versions,omitempty"`
+	// None up to this one is left out.
+	Reached       uint64 `protobuf:"varint,2,opt,name=reached,proto3" json:"reached,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchResponse) Reset() {
+	*x = WatchResponse{}
+	mi := &file_varvepb_varve_proto_msgTypes[107]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchResponse) ProtoMessage() {}
+
+func (x *WatchResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_varvepb_varve_proto_msgTypes[107]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
+func (*WatchResponse) Descriptor() ([]byte, []int) {
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{107}
+}
+
+func (x *WatchResponse) GetVersions() []*WatchedVersion {
+	if x != nil {
+		return x.Versions
+	}
+	return nil
+}
+
+func (x *WatchResponse) GetReached() uint64 {
+	if x != nil {
+		return x.Reached
+	}
+	return 0
+}
+
+type WatchedVersion struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Entry *LogEntry              `protobuf:"bytes,1,opt,name=entry,proto3" json:"entry,omitempty"`
+	// Set on the first version after a recovery, or after a mirror's forced promotion, which is given whatever the folder.
+	Recovery      *Recovery `protobuf:"bytes,2,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchedVersion) Reset() {
+	*x = WatchedVersion{}
+	mi := &file_varvepb_varve_proto_msgTypes[108]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchedVersion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchedVersion) ProtoMessage() {}
+
+func (x *WatchedVersion) ProtoReflect() protoreflect.Message {
+	mi := &file_varvepb_varve_proto_msgTypes[108]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchedVersion.ProtoReflect.Descriptor instead.
+func (*WatchedVersion) Descriptor() ([]byte, []int) {
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{108}
+}
+
+func (x *WatchedVersion) GetEntry() *LogEntry {
+	if x != nil {
+		return x.Entry
+	}
+	return nil
+}
+
+func (x *WatchedVersion) GetRecovery() *Recovery {
+	if x != nil {
+		return x.Recovery
+	}
+	return nil
+}
+
 type DiffRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Namespace string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
@@ -8047,7 +8368,7 @@ type DiffRequest struct {
 
 func (x *DiffRequest) Reset() {
 	*x = DiffRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[105]
+	mi := &file_varvepb_varve_proto_msgTypes[109]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8059,7 +8380,7 @@ func (x *DiffRequest) String() string {
 func (*DiffRequest) ProtoMessage() {}
 
 func (x *DiffRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[105]
+	mi := &file_varvepb_varve_proto_msgTypes[109]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8072,7 +8393,7 @@ func (x *DiffRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffRequest.ProtoReflect.Descriptor instead.
 func (*DiffRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{105}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{109}
 }
 
 func (x *DiffRequest) GetNamespace() string {
@@ -8141,7 +8462,7 @@ type DiffResponse struct {
 
 func (x *DiffResponse) Reset() {
 	*x = DiffResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[106]
+	mi := &file_varvepb_varve_proto_msgTypes[110]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8153,7 +8474,7 @@ func (x *DiffResponse) String() string {
 func (*DiffResponse) ProtoMessage() {}
 
 func (x *DiffResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[106]
+	mi := &file_varvepb_varve_proto_msgTypes[110]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8166,7 +8487,7 @@ func (x *DiffResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffResponse.ProtoReflect.Descriptor instead.
 func (*DiffResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{106}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{110}
 }
 
 func (x *DiffResponse) GetDifferences() []*Difference {
@@ -8225,7 +8546,7 @@ type Contested struct {
 
 func (x *Contested) Reset() {
 	*x = Contested{}
-	mi := &file_varvepb_varve_proto_msgTypes[107]
+	mi := &file_varvepb_varve_proto_msgTypes[111]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8237,7 +8558,7 @@ func (x *Contested) String() string {
 func (*Contested) ProtoMessage() {}
 
 func (x *Contested) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[107]
+	mi := &file_varvepb_varve_proto_msgTypes[111]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8250,7 +8571,7 @@ func (x *Contested) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Contested.ProtoReflect.Descriptor instead.
 func (*Contested) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{107}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{111}
 }
 
 func (x *Contested) GetPath() string {
@@ -8289,7 +8610,7 @@ type Difference struct {
 
 func (x *Difference) Reset() {
 	*x = Difference{}
-	mi := &file_varvepb_varve_proto_msgTypes[108]
+	mi := &file_varvepb_varve_proto_msgTypes[112]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8301,7 +8622,7 @@ func (x *Difference) String() string {
 func (*Difference) ProtoMessage() {}
 
 func (x *Difference) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[108]
+	mi := &file_varvepb_varve_proto_msgTypes[112]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8314,7 +8635,7 @@ func (x *Difference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Difference.ProtoReflect.Descriptor instead.
 func (*Difference) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{108}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{112}
 }
 
 func (x *Difference) GetPath() string {
@@ -8365,7 +8686,7 @@ type FindBlocksRequest struct {
 
 func (x *FindBlocksRequest) Reset() {
 	*x = FindBlocksRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[109]
+	mi := &file_varvepb_varve_proto_msgTypes[113]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8377,7 +8698,7 @@ func (x *FindBlocksRequest) String() string {
 func (*FindBlocksRequest) ProtoMessage() {}
 
 func (x *FindBlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[109]
+	mi := &file_varvepb_varve_proto_msgTypes[113]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8390,7 +8711,7 @@ func (x *FindBlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindBlocksRequest.ProtoReflect.Descriptor instead.
 func (*FindBlocksRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{109}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{113}
 }
 
 func (x *FindBlocksRequest) GetNamespace() string {
@@ -8424,7 +8745,7 @@ type FindBlocksResponse struct {
 
 func (x *FindBlocksResponse) Reset() {
 	*x = FindBlocksResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[110]
+	mi := &file_varvepb_varve_proto_msgTypes[114]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8436,7 +8757,7 @@ func (x *FindBlocksResponse) String() string {
 func (*FindBlocksResponse) ProtoMessage() {}
 
 func (x *FindBlocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[110]
+	mi := &file_varvepb_varve_proto_msgTypes[114]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8449,7 +8770,7 @@ func (x *FindBlocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindBlocksResponse.ProtoReflect.Descriptor instead.
 func (*FindBlocksResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{110}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{114}
 }
 
 func (x *FindBlocksResponse) GetFound() []bool {
@@ -8482,14 +8803,16 @@ type BeginTransactionRequest struct {
 	// `invalid`, and the error's `committed_version` is the version that the key has made.
 	IdempotencyKey string `protobuf:"bytes,9,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
 	// It has no effect: the transaction always keeps the key.
-	KeepKey       bool `protobuf:"varint,641,opt,name=keep_key,json=keepKey,proto3" json:"keep_key,omitempty"`
+	KeepKey bool `protobuf:"varint,641,opt,name=keep_key,json=keepKey,proto3" json:"keep_key,omitempty"`
+	// Has a read-only one keep all later versions from expiring too, so that a mirror misses none. It is invalid below level 3.
+	HoldsLater    bool `protobuf:"varint,195,opt,name=holds_later,json=holdsLater,proto3" json:"holds_later,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BeginTransactionRequest) Reset() {
 	*x = BeginTransactionRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[111]
+	mi := &file_varvepb_varve_proto_msgTypes[115]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8501,7 +8824,7 @@ func (x *BeginTransactionRequest) String() string {
 func (*BeginTransactionRequest) ProtoMessage() {}
 
 func (x *BeginTransactionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[111]
+	mi := &file_varvepb_varve_proto_msgTypes[115]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8514,7 +8837,7 @@ func (x *BeginTransactionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginTransactionRequest.ProtoReflect.Descriptor instead.
 func (*BeginTransactionRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{111}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{115}
 }
 
 func (x *BeginTransactionRequest) GetNamespace() string {
@@ -8601,6 +8924,13 @@ func (x *BeginTransactionRequest) GetKeepKey() bool {
 	return false
 }
 
+func (x *BeginTransactionRequest) GetHoldsLater() bool {
+	if x != nil {
+		return x.HoldsLater
+	}
+	return false
+}
+
 type CommitTransactionRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Namespace   string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
@@ -8610,6 +8940,8 @@ type CommitTransactionRequest struct {
 	// it what the transaction sees there, unless it was written on a condition. "theirs" leaves it as the newest version has it,
 	// unless a file was moved there.
 	OnConflict string `protobuf:"bytes,4,opt,name=on_conflict,json=onConflict,proto3" json:"on_conflict,omitempty"`
+	// It is a conflict unless the branch still has this `merge_state`. It needs level 3.
+	IfState string `protobuf:"bytes,195,opt,name=if_state,json=ifState,proto3" json:"if_state,omitempty"`
 	// Which branch of that name is meant. Without it a name means its last branch, but is invalid for a day after an earlier one has ended.
 	BranchId      uint64 `protobuf:"varint,585,opt,name=branch_id,json=branchId,proto3" json:"branch_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -8618,7 +8950,7 @@ type CommitTransactionRequest struct {
 
 func (x *CommitTransactionRequest) Reset() {
 	*x = CommitTransactionRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[112]
+	mi := &file_varvepb_varve_proto_msgTypes[116]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8630,7 +8962,7 @@ func (x *CommitTransactionRequest) String() string {
 func (*CommitTransactionRequest) ProtoMessage() {}
 
 func (x *CommitTransactionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[112]
+	mi := &file_varvepb_varve_proto_msgTypes[116]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8643,7 +8975,7 @@ func (x *CommitTransactionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitTransactionRequest.ProtoReflect.Descriptor instead.
 func (*CommitTransactionRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{112}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{116}
 }
 
 func (x *CommitTransactionRequest) GetNamespace() string {
@@ -8674,6 +9006,13 @@ func (x *CommitTransactionRequest) GetOnConflict() string {
 	return ""
 }
 
+func (x *CommitTransactionRequest) GetIfState() string {
+	if x != nil {
+		return x.IfState
+	}
+	return ""
+}
+
 func (x *CommitTransactionRequest) GetBranchId() uint64 {
 	if x != nil {
 		return x.BranchId
@@ -8695,7 +9034,7 @@ type TransactionRequest struct {
 
 func (x *TransactionRequest) Reset() {
 	*x = TransactionRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[113]
+	mi := &file_varvepb_varve_proto_msgTypes[117]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8707,7 +9046,7 @@ func (x *TransactionRequest) String() string {
 func (*TransactionRequest) ProtoMessage() {}
 
 func (x *TransactionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[113]
+	mi := &file_varvepb_varve_proto_msgTypes[117]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8720,7 +9059,7 @@ func (x *TransactionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionRequest.ProtoReflect.Descriptor instead.
 func (*TransactionRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{113}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{117}
 }
 
 func (x *TransactionRequest) GetNamespace() string {
@@ -8759,7 +9098,7 @@ type AbortTransactionResponse struct {
 
 func (x *AbortTransactionResponse) Reset() {
 	*x = AbortTransactionResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[114]
+	mi := &file_varvepb_varve_proto_msgTypes[118]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8771,7 +9110,7 @@ func (x *AbortTransactionResponse) String() string {
 func (*AbortTransactionResponse) ProtoMessage() {}
 
 func (x *AbortTransactionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[114]
+	mi := &file_varvepb_varve_proto_msgTypes[118]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8784,7 +9123,7 @@ func (x *AbortTransactionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortTransactionResponse.ProtoReflect.Descriptor instead.
 func (*AbortTransactionResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{114}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{118}
 }
 
 type ListTransactionsRequest struct {
@@ -8805,7 +9144,7 @@ type ListTransactionsRequest struct {
 
 func (x *ListTransactionsRequest) Reset() {
 	*x = ListTransactionsRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[115]
+	mi := &file_varvepb_varve_proto_msgTypes[119]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8817,7 +9156,7 @@ func (x *ListTransactionsRequest) String() string {
 func (*ListTransactionsRequest) ProtoMessage() {}
 
 func (x *ListTransactionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[115]
+	mi := &file_varvepb_varve_proto_msgTypes[119]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8830,7 +9169,7 @@ func (x *ListTransactionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTransactionsRequest.ProtoReflect.Descriptor instead.
 func (*ListTransactionsRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{115}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{119}
 }
 
 func (x *ListTransactionsRequest) GetNamespace() string {
@@ -8888,7 +9227,7 @@ type ListTransactionsResponse struct {
 
 func (x *ListTransactionsResponse) Reset() {
 	*x = ListTransactionsResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[116]
+	mi := &file_varvepb_varve_proto_msgTypes[120]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8900,7 +9239,7 @@ func (x *ListTransactionsResponse) String() string {
 func (*ListTransactionsResponse) ProtoMessage() {}
 
 func (x *ListTransactionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[116]
+	mi := &file_varvepb_varve_proto_msgTypes[120]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8913,7 +9252,7 @@ func (x *ListTransactionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTransactionsResponse.ProtoReflect.Descriptor instead.
 func (*ListTransactionsResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{116}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{120}
 }
 
 func (x *ListTransactionsResponse) GetTransactions() []*Transaction {
@@ -8951,6 +9290,11 @@ type Transaction struct {
 	IdleMs      uint64 `protobuf:"varint,7,opt,name=idle_ms,json=idleMs,proto3" json:"idle_ms,omitempty"`
 	BeganUnixMs int64  `protobuf:"varint,8,opt,name=began_unix_ms,json=beganUnixMs,proto3" json:"began_unix_ms,omitempty"`
 	Author      string `protobuf:"bytes,9,opt,name=author,proto3" json:"author,omitempty"`
+	// For a branch of a mirror that follows: the source's `as_of` at which it was last whole, and whether a part of later writes has come since.
+	BroughtAsOf   uint64 `protobuf:"varint,195,opt,name=brought_as_of,json=broughtAsOf,proto3" json:"brought_as_of,omitempty"`
+	PartlyBrought bool   `protobuf:"varint,196,opt,name=partly_brought,json=partlyBrought,proto3" json:"partly_brought,omitempty"`
+	// From level 3 on, for a branch: it is another after any write to it. It is empty while a large write is being carried out.
+	MergeState string `protobuf:"bytes,197,opt,name=merge_state,json=mergeState,proto3" json:"merge_state,omitempty"`
 	// As in the Outcome of a branch's beginning.
 	BranchId      *uint64 `protobuf:"varint,585,opt,name=branch_id,json=branchId,proto3,oneof" json:"branch_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -8959,7 +9303,7 @@ type Transaction struct {
 
 func (x *Transaction) Reset() {
 	*x = Transaction{}
-	mi := &file_varvepb_varve_proto_msgTypes[117]
+	mi := &file_varvepb_varve_proto_msgTypes[121]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8971,7 +9315,7 @@ func (x *Transaction) String() string {
 func (*Transaction) ProtoMessage() {}
 
 func (x *Transaction) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[117]
+	mi := &file_varvepb_varve_proto_msgTypes[121]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8984,7 +9328,7 @@ func (x *Transaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transaction.ProtoReflect.Descriptor instead.
 func (*Transaction) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{117}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{121}
 }
 
 func (x *Transaction) GetRef() string {
@@ -9050,6 +9394,27 @@ func (x *Transaction) GetAuthor() string {
 	return ""
 }
 
+func (x *Transaction) GetBroughtAsOf() uint64 {
+	if x != nil {
+		return x.BroughtAsOf
+	}
+	return 0
+}
+
+func (x *Transaction) GetPartlyBrought() bool {
+	if x != nil {
+		return x.PartlyBrought
+	}
+	return false
+}
+
+func (x *Transaction) GetMergeState() string {
+	if x != nil {
+		return x.MergeState
+	}
+	return ""
+}
+
 func (x *Transaction) GetBranchId() uint64 {
 	if x != nil && x.BranchId != nil {
 		return *x.BranchId
@@ -9068,7 +9433,7 @@ type AuditRequest struct {
 
 func (x *AuditRequest) Reset() {
 	*x = AuditRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[118]
+	mi := &file_varvepb_varve_proto_msgTypes[122]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9080,7 +9445,7 @@ func (x *AuditRequest) String() string {
 func (*AuditRequest) ProtoMessage() {}
 
 func (x *AuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[118]
+	mi := &file_varvepb_varve_proto_msgTypes[122]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9093,7 +9458,7 @@ func (x *AuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRequest.ProtoReflect.Descriptor instead.
 func (*AuditRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{118}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{122}
 }
 
 func (x *AuditRequest) GetNamespace() string {
@@ -9136,7 +9501,7 @@ type AuditResponse struct {
 
 func (x *AuditResponse) Reset() {
 	*x = AuditResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[119]
+	mi := &file_varvepb_varve_proto_msgTypes[123]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9148,7 +9513,7 @@ func (x *AuditResponse) String() string {
 func (*AuditResponse) ProtoMessage() {}
 
 func (x *AuditResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[119]
+	mi := &file_varvepb_varve_proto_msgTypes[123]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9161,7 +9526,7 @@ func (x *AuditResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditResponse.ProtoReflect.Descriptor instead.
 func (*AuditResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{119}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{123}
 }
 
 func (x *AuditResponse) GetClean() bool {
@@ -9272,14 +9637,18 @@ type FeedRequest struct {
 	DeletionsFrom []byte `protobuf:"bytes,291,opt,name=deletions_from,json=deletionsFrom,proto3" json:"deletions_from,omitempty"`
 	// For a branch: leaves out what was last written up to this `as_of`, and has the page say its own. It is invalid below level 2.
 	// With it an unfinished mirror's branch reads too, which may not be whole.
-	WrittenAfter  *uint64 `protobuf:"varint,600,opt,name=written_after,json=writtenAfter,proto3,oneof" json:"written_after,omitempty"`
+	WrittenAfter *uint64 `protobuf:"varint,600,opt,name=written_after,json=writtenAfter,proto3,oneof" json:"written_after,omitempty"`
+	// Without this a version that has labels is invalid, since a mirror that does not know them would drop them.
+	TakesLabels bool `protobuf:"varint,195,opt,name=takes_labels,json=takesLabels,proto3" json:"takes_labels,omitempty"`
+	// Gives instead the namespace's position, once its backup has all up to there. It is invalid below level 3.
+	BackedUp      bool `protobuf:"varint,196,opt,name=backed_up,json=backedUp,proto3" json:"backed_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FeedRequest) Reset() {
 	*x = FeedRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[120]
+	mi := &file_varvepb_varve_proto_msgTypes[124]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9291,7 +9660,7 @@ func (x *FeedRequest) String() string {
 func (*FeedRequest) ProtoMessage() {}
 
 func (x *FeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[120]
+	mi := &file_varvepb_varve_proto_msgTypes[124]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9304,7 +9673,7 @@ func (x *FeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedRequest.ProtoReflect.Descriptor instead.
 func (*FeedRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{120}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{124}
 }
 
 func (x *FeedRequest) GetNamespace() string {
@@ -9363,6 +9732,20 @@ func (x *FeedRequest) GetWrittenAfter() uint64 {
 	return 0
 }
 
+func (x *FeedRequest) GetTakesLabels() bool {
+	if x != nil {
+		return x.TakesLabels
+	}
+	return false
+}
+
+func (x *FeedRequest) GetBackedUp() bool {
+	if x != nil {
+		return x.BackedUp
+	}
+	return false
+}
+
 type FeedResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Only the first and the last can be parts.
@@ -9374,14 +9757,15 @@ type FeedResponse struct {
 	// With a `written_after` above 0: the bytes of some small blocks of its files, which may be replaced before they could be asked for.
 	FreshBlocks [][]byte `protobuf:"bytes,602,rep,name=fresh_blocks,json=freshBlocks,proto3" json:"fresh_blocks,omitempty"`
 	// With `written_after`: what an idempotency key would compare of the branch, and its last conflict. Only an import can read it.
-	BranchSums    []byte `protobuf:"bytes,603,opt,name=branch_sums,json=branchSums,proto3" json:"branch_sums,omitempty"`
+	BranchSums    []byte        `protobuf:"bytes,603,opt,name=branch_sums,json=branchSums,proto3" json:"branch_sums,omitempty"`
+	Position      *FeedPosition `protobuf:"bytes,195,opt,name=position,proto3" json:"position,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FeedResponse) Reset() {
 	*x = FeedResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[121]
+	mi := &file_varvepb_varve_proto_msgTypes[125]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9393,7 +9777,7 @@ func (x *FeedResponse) String() string {
 func (*FeedResponse) ProtoMessage() {}
 
 func (x *FeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[121]
+	mi := &file_varvepb_varve_proto_msgTypes[125]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9406,7 +9790,7 @@ func (x *FeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedResponse.ProtoReflect.Descriptor instead.
 func (*FeedResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{121}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{125}
 }
 
 func (x *FeedResponse) GetVersions() []*FeedVersion {
@@ -9451,6 +9835,84 @@ func (x *FeedResponse) GetBranchSums() []byte {
 	return nil
 }
 
+func (x *FeedResponse) GetPosition() *FeedPosition {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
+// FeedPosition is one moment of a namespace.
+type FeedPosition struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Head  uint64                 `protobuf:"varint,1,opt,name=head,proto3" json:"head,omitempty"`
+	// These count entries of its log: the last, and the last that made or removed a snapshot.
+	AsOf          uint64 `protobuf:"varint,2,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
+	SnapshotsAsOf uint64 `protobuf:"varint,3,opt,name=snapshots_as_of,json=snapshotsAsOf,proto3" json:"snapshots_as_of,omitempty"`
+	// The idempotency keys of later versions lie at this KeysPlace, or after it.
+	LoggedMs      uint64 `protobuf:"varint,4,opt,name=logged_ms,json=loggedMs,proto3" json:"logged_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FeedPosition) Reset() {
+	*x = FeedPosition{}
+	mi := &file_varvepb_varve_proto_msgTypes[126]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeedPosition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeedPosition) ProtoMessage() {}
+
+func (x *FeedPosition) ProtoReflect() protoreflect.Message {
+	mi := &file_varvepb_varve_proto_msgTypes[126]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeedPosition.ProtoReflect.Descriptor instead.
+func (*FeedPosition) Descriptor() ([]byte, []int) {
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{126}
+}
+
+func (x *FeedPosition) GetHead() uint64 {
+	if x != nil {
+		return x.Head
+	}
+	return 0
+}
+
+func (x *FeedPosition) GetAsOf() uint64 {
+	if x != nil {
+		return x.AsOf
+	}
+	return 0
+}
+
+func (x *FeedPosition) GetSnapshotsAsOf() uint64 {
+	if x != nil {
+		return x.SnapshotsAsOf
+	}
+	return 0
+}
+
+func (x *FeedPosition) GetLoggedMs() uint64 {
+	if x != nil {
+		return x.LoggedMs
+	}
+	return 0
+}
+
 type FeedKeysRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Namespace string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
@@ -9462,7 +9924,7 @@ type FeedKeysRequest struct {
 
 func (x *FeedKeysRequest) Reset() {
 	*x = FeedKeysRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[122]
+	mi := &file_varvepb_varve_proto_msgTypes[127]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9474,7 +9936,7 @@ func (x *FeedKeysRequest) String() string {
 func (*FeedKeysRequest) ProtoMessage() {}
 
 func (x *FeedKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[122]
+	mi := &file_varvepb_varve_proto_msgTypes[127]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9487,7 +9949,7 @@ func (x *FeedKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedKeysRequest.ProtoReflect.Descriptor instead.
 func (*FeedKeysRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{122}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{127}
 }
 
 func (x *FeedKeysRequest) GetNamespace() string {
@@ -9519,7 +9981,7 @@ type UsedKeys struct {
 
 func (x *UsedKeys) Reset() {
 	*x = UsedKeys{}
-	mi := &file_varvepb_varve_proto_msgTypes[123]
+	mi := &file_varvepb_varve_proto_msgTypes[128]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9531,7 +9993,7 @@ func (x *UsedKeys) String() string {
 func (*UsedKeys) ProtoMessage() {}
 
 func (x *UsedKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[123]
+	mi := &file_varvepb_varve_proto_msgTypes[128]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9544,7 +10006,7 @@ func (x *UsedKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsedKeys.ProtoReflect.Descriptor instead.
 func (*UsedKeys) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{123}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{128}
 }
 
 func (x *UsedKeys) GetListed() []*UsedKey {
@@ -9581,7 +10043,7 @@ type UsedKey struct {
 
 func (x *UsedKey) Reset() {
 	*x = UsedKey{}
-	mi := &file_varvepb_varve_proto_msgTypes[124]
+	mi := &file_varvepb_varve_proto_msgTypes[129]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9593,7 +10055,7 @@ func (x *UsedKey) String() string {
 func (*UsedKey) ProtoMessage() {}
 
 func (x *UsedKey) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[124]
+	mi := &file_varvepb_varve_proto_msgTypes[129]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9606,7 +10068,7 @@ func (x *UsedKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsedKey.ProtoReflect.Descriptor instead.
 func (*UsedKey) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{124}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{129}
 }
 
 func (x *UsedKey) GetSha256() []byte {
@@ -9641,7 +10103,7 @@ type KeysPlace struct {
 
 func (x *KeysPlace) Reset() {
 	*x = KeysPlace{}
-	mi := &file_varvepb_varve_proto_msgTypes[125]
+	mi := &file_varvepb_varve_proto_msgTypes[130]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9653,7 +10115,7 @@ func (x *KeysPlace) String() string {
 func (*KeysPlace) ProtoMessage() {}
 
 func (x *KeysPlace) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[125]
+	mi := &file_varvepb_varve_proto_msgTypes[130]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9666,7 +10128,7 @@ func (x *KeysPlace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeysPlace.ProtoReflect.Descriptor instead.
 func (*KeysPlace) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{125}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{130}
 }
 
 func (x *KeysPlace) GetLoggedMs() uint64 {
@@ -9696,7 +10158,7 @@ type EndedBranches struct {
 
 func (x *EndedBranches) Reset() {
 	*x = EndedBranches{}
-	mi := &file_varvepb_varve_proto_msgTypes[126]
+	mi := &file_varvepb_varve_proto_msgTypes[131]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9708,7 +10170,7 @@ func (x *EndedBranches) String() string {
 func (*EndedBranches) ProtoMessage() {}
 
 func (x *EndedBranches) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[126]
+	mi := &file_varvepb_varve_proto_msgTypes[131]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9721,7 +10183,7 @@ func (x *EndedBranches) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedBranches.ProtoReflect.Descriptor instead.
 func (*EndedBranches) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{126}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{131}
 }
 
 func (x *EndedBranches) GetListed() []*EndedBranch {
@@ -9753,7 +10215,7 @@ type EndedBranch struct {
 
 func (x *EndedBranch) Reset() {
 	*x = EndedBranch{}
-	mi := &file_varvepb_varve_proto_msgTypes[127]
+	mi := &file_varvepb_varve_proto_msgTypes[132]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9765,7 +10227,7 @@ func (x *EndedBranch) String() string {
 func (*EndedBranch) ProtoMessage() {}
 
 func (x *EndedBranch) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[127]
+	mi := &file_varvepb_varve_proto_msgTypes[132]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9778,7 +10240,7 @@ func (x *EndedBranch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedBranch.ProtoReflect.Descriptor instead.
 func (*EndedBranch) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{127}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{132}
 }
 
 func (x *EndedBranch) GetName() string {
@@ -9833,7 +10295,7 @@ type Deletions struct {
 
 func (x *Deletions) Reset() {
 	*x = Deletions{}
-	mi := &file_varvepb_varve_proto_msgTypes[128]
+	mi := &file_varvepb_varve_proto_msgTypes[133]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9845,7 +10307,7 @@ func (x *Deletions) String() string {
 func (*Deletions) ProtoMessage() {}
 
 func (x *Deletions) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[128]
+	mi := &file_varvepb_varve_proto_msgTypes[133]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9858,7 +10320,7 @@ func (x *Deletions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deletions.ProtoReflect.Descriptor instead.
 func (*Deletions) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{128}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{133}
 }
 
 func (x *Deletions) GetUpTo() uint64 {
@@ -9907,7 +10369,7 @@ type Deletion struct {
 
 func (x *Deletion) Reset() {
 	*x = Deletion{}
-	mi := &file_varvepb_varve_proto_msgTypes[129]
+	mi := &file_varvepb_varve_proto_msgTypes[134]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9919,7 +10381,7 @@ func (x *Deletion) String() string {
 func (*Deletion) ProtoMessage() {}
 
 func (x *Deletion) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[129]
+	mi := &file_varvepb_varve_proto_msgTypes[134]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9932,7 +10394,7 @@ func (x *Deletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deletion.ProtoReflect.Descriptor instead.
 func (*Deletion) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{129}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{134}
 }
 
 func (x *Deletion) GetPath() string {
@@ -9975,7 +10437,7 @@ type FeedVersion struct {
 
 func (x *FeedVersion) Reset() {
 	*x = FeedVersion{}
-	mi := &file_varvepb_varve_proto_msgTypes[130]
+	mi := &file_varvepb_varve_proto_msgTypes[135]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9987,7 +10449,7 @@ func (x *FeedVersion) String() string {
 func (*FeedVersion) ProtoMessage() {}
 
 func (x *FeedVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[130]
+	mi := &file_varvepb_varve_proto_msgTypes[135]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10000,7 +10462,7 @@ func (x *FeedVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedVersion.ProtoReflect.Descriptor instead.
 func (*FeedVersion) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{130}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{135}
 }
 
 func (x *FeedVersion) GetEntry() *LogEntry {
@@ -10060,7 +10522,7 @@ type FeedChange struct {
 
 func (x *FeedChange) Reset() {
 	*x = FeedChange{}
-	mi := &file_varvepb_varve_proto_msgTypes[131]
+	mi := &file_varvepb_varve_proto_msgTypes[136]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10072,7 +10534,7 @@ func (x *FeedChange) String() string {
 func (*FeedChange) ProtoMessage() {}
 
 func (x *FeedChange) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[131]
+	mi := &file_varvepb_varve_proto_msgTypes[136]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10085,7 +10547,7 @@ func (x *FeedChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedChange.ProtoReflect.Descriptor instead.
 func (*FeedChange) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{131}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{136}
 }
 
 func (x *FeedChange) GetFile() *File {
@@ -10135,7 +10597,7 @@ type MergeRules struct {
 
 func (x *MergeRules) Reset() {
 	*x = MergeRules{}
-	mi := &file_varvepb_varve_proto_msgTypes[132]
+	mi := &file_varvepb_varve_proto_msgTypes[137]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10147,7 +10609,7 @@ func (x *MergeRules) String() string {
 func (*MergeRules) ProtoMessage() {}
 
 func (x *MergeRules) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[132]
+	mi := &file_varvepb_varve_proto_msgTypes[137]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10160,7 +10622,7 @@ func (x *MergeRules) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeRules.ProtoReflect.Descriptor instead.
 func (*MergeRules) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{132}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{137}
 }
 
 func (x *MergeRules) GetConditional() bool {
@@ -10210,13 +10672,15 @@ type Mirror struct {
 	// Set from a skip until the deletions up to the oldest version have come, and where their next page begins.
 	LacksDeletions bool   `protobuf:"varint,290,opt,name=lacks_deletions,json=lacksDeletions,proto3" json:"lacks_deletions,omitempty"`
 	DeletionsNext  []byte `protobuf:"bytes,291,opt,name=deletions_next,json=deletionsNext,proto3" json:"deletions_next,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set once a program has begun to keep it following its source.
+	Following     *Following `protobuf:"bytes,195,opt,name=following,proto3" json:"following,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Mirror) Reset() {
 	*x = Mirror{}
-	mi := &file_varvepb_varve_proto_msgTypes[133]
+	mi := &file_varvepb_varve_proto_msgTypes[138]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10228,7 +10692,7 @@ func (x *Mirror) String() string {
 func (*Mirror) ProtoMessage() {}
 
 func (x *Mirror) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[133]
+	mi := &file_varvepb_varve_proto_msgTypes[138]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10241,7 +10705,7 @@ func (x *Mirror) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mirror.ProtoReflect.Descriptor instead.
 func (*Mirror) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{133}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{138}
 }
 
 func (x *Mirror) GetSourceId() uint64 {
@@ -10286,6 +10750,400 @@ func (x *Mirror) GetDeletionsNext() []byte {
 	return nil
 }
 
+func (x *Mirror) GetFollowing() *Following {
+	if x != nil {
+		return x.Following
+	}
+	return nil
+}
+
+// Following is how a mirror stands to its source. Its times are by the clocks of the mirror's cluster.
+type Following struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	BeganUnixMs int64                  `protobuf:"varint,1,opt,name=began_unix_ms,json=beganUnixMs,proto3" json:"began_unix_ms,omitempty"`
+	// The program's last word, and when that came.
+	Contact       *ImportContact `protobuf:"bytes,2,opt,name=contact,proto3" json:"contact,omitempty"`
+	ContactUnixMs int64          `protobuf:"varint,3,opt,name=contact_unix_ms,json=contactUnixMs,proto3" json:"contact_unix_ms,omitempty"`
+	// Its last whole round, and when that began. The mirror has all that the source had then.
+	Round       *ImportRound `protobuf:"bytes,4,opt,name=round,proto3" json:"round,omitempty"`
+	LevelUnixMs int64        `protobuf:"varint,5,opt,name=level_unix_ms,json=levelUnixMs,proto3" json:"level_unix_ms,omitempty"`
+	// A promotion that has been asked for, and the program's answer to the last one.
+	PromotionAsked uint64     `protobuf:"fixed64,6,opt,name=promotion_asked,json=promotionAsked,proto3" json:"promotion_asked,omitempty"`
+	Promotion      *Promotion `protobuf:"bytes,7,opt,name=promotion,proto3" json:"promotion,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Following) Reset() {
+	*x = Following{}
+	mi := &file_varvepb_varve_proto_msgTypes[139]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Following) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Following) ProtoMessage() {}
+
+func (x *Following) ProtoReflect() protoreflect.Message {
+	mi := &file_varvepb_varve_proto_msgTypes[139]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Following.ProtoReflect.Descriptor instead.
+func (*Following) Descriptor() ([]byte, []int) {
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{139}
+}
+
+func (x *Following) GetBeganUnixMs() int64 {
+	if x != nil {
+		return x.BeganUnixMs
+	}
+	return 0
+}
+
+func (x *Following) GetContact() *ImportContact {
+	if x != nil {
+		return x.Contact
+	}
+	return nil
+}
+
+func (x *Following) GetContactUnixMs() int64 {
+	if x != nil {
+		return x.ContactUnixMs
+	}
+	return 0
+}
+
+func (x *Following) GetRound() *ImportRound {
+	if x != nil {
+		return x.Round
+	}
+	return nil
+}
+
+func (x *Following) GetLevelUnixMs() int64 {
+	if x != nil {
+		return x.LevelUnixMs
+	}
+	return 0
+}
+
+func (x *Following) GetPromotionAsked() uint64 {
+	if x != nil {
+		return x.PromotionAsked
+	}
+	return 0
+}
+
+func (x *Following) GetPromotion() *Promotion {
+	if x != nil {
+		return x.Promotion
+	}
+	return nil
+}
+
+// ImportContact says that a program follows the source. The first makes the mirror one that follows.
+type ImportContact struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Why its last round failed, and whether it has ended for that.
+	Trouble string `protobuf:"bytes,1,opt,name=trouble,proto3" json:"trouble,omitempty"`
+	Stopped bool   `protobuf:"varint,2,opt,name=stopped,proto3" json:"stopped,omitempty"`
+	// The newest version that it has seen at the source.
+	SourceHead uint64 `protobuf:"varint,3,opt,name=source_head,json=sourceHead,proto3" json:"source_head,omitempty"`
+	// The read-only transaction that keeps the source's versions for the mirror.
+	SourceHold    string `protobuf:"bytes,4,opt,name=source_hold,json=sourceHold,proto3" json:"source_hold,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ImportContact) Reset() {
+	*x = ImportContact{}
+	mi := &file_varvepb_varve_proto_msgTypes[140]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImportContact) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImportContact) ProtoMessage() {}
+
+func (x *ImportContact) ProtoReflect() protoreflect.Message {
+	mi := &file_varvepb_varve_proto_msgTypes[140]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImportContact.ProtoReflect.Descriptor instead.
+func (*ImportContact) Descriptor() ([]byte, []int) {
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{140}
+}
+
+func (x *ImportContact) GetTrouble() string {
+	if x != nil {
+		return x.Trouble
+	}
+	return ""
+}
+
+func (x *ImportContact) GetStopped() bool {
+	if x != nil {
+		return x.Stopped
+	}
+	return false
+}
+
+func (x *ImportContact) GetSourceHead() uint64 {
+	if x != nil {
+		return x.SourceHead
+	}
+	return 0
+}
+
+func (x *ImportContact) GetSourceHold() string {
+	if x != nil {
+		return x.SourceHold
+	}
+	return ""
+}
+
+// ImportRound says that the mirror has all that its source had some time ago.
+type ImportRound struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It is a conflict unless the last round had the first of these. A recovery of the mirror changes that, and may have lost what this one brought.
+	AfterId uint64 `protobuf:"fixed64,1,opt,name=after_id,json=afterId,proto3" json:"after_id,omitempty"`
+	Id      uint64 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`
+	TookMs  uint64 `protobuf:"varint,3,opt,name=took_ms,json=tookMs,proto3" json:"took_ms,omitempty"`
+	// Where the source's idempotency keys go on.
+	KeysLoggedMs uint64 `protobuf:"varint,4,opt,name=keys_logged_ms,json=keysLoggedMs,proto3" json:"keys_logged_ms,omitempty"`
+	// No version from this one on may expire in the mirror, since a snapshot or a branch of it may be on its way.
+	KeepFrom uint64 `protobuf:"varint,5,opt,name=keep_from,json=keepFrom,proto3" json:"keep_from,omitempty"`
+	// Those of the source's settings that a promotion applies.
+	Limits *Settings `protobuf:"bytes,6,opt,name=limits,proto3" json:"limits,omitempty"`
+	// The first few snapshots and branches that could not be brought.
+	Lacking       []string `protobuf:"bytes,7,rep,name=lacking,proto3" json:"lacking,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ImportRound) Reset() {
+	*x = ImportRound{}
+	mi := &file_varvepb_varve_proto_msgTypes[141]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImportRound) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImportRound) ProtoMessage() {}
+
+func (x *ImportRound) ProtoReflect() protoreflect.Message {
+	mi := &file_varvepb_varve_proto_msgTypes[141]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImportRound.ProtoReflect.Descriptor instead.
+func (*ImportRound) Descriptor() ([]byte, []int) {
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{141}
+}
+
+func (x *ImportRound) GetAfterId() uint64 {
+	if x != nil {
+		return x.AfterId
+	}
+	return 0
+}
+
+func (x *ImportRound) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *ImportRound) GetTookMs() uint64 {
+	if x != nil {
+		return x.TookMs
+	}
+	return 0
+}
+
+func (x *ImportRound) GetKeysLoggedMs() uint64 {
+	if x != nil {
+		return x.KeysLoggedMs
+	}
+	return 0
+}
+
+func (x *ImportRound) GetKeepFrom() uint64 {
+	if x != nil {
+		return x.KeepFrom
+	}
+	return 0
+}
+
+func (x *ImportRound) GetLimits() *Settings {
+	if x != nil {
+		return x.Limits
+	}
+	return nil
+}
+
+func (x *ImportRound) GetLacking() []string {
+	if x != nil {
+		return x.Lacking
+	}
+	return nil
+}
+
+// Promotion is a finish that the program has prepared, for whoever has asked for it to send. Any later import of files withdraws it.
+type Promotion struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Asked         uint64                 `protobuf:"fixed64,1,opt,name=asked,proto3" json:"asked,omitempty"`
+	Finish        *ImportFinish          `protobuf:"bytes,2,opt,name=finish,proto3" json:"finish,omitempty"`
+	Error         *Error                 `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
+	SourceHead    uint64                 `protobuf:"varint,4,opt,name=source_head,json=sourceHead,proto3" json:"source_head,omitempty"`
+	Notes         []string               `protobuf:"bytes,5,rep,name=notes,proto3" json:"notes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Promotion) Reset() {
+	*x = Promotion{}
+	mi := &file_varvepb_varve_proto_msgTypes[142]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Promotion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Promotion) ProtoMessage() {}
+
+func (x *Promotion) ProtoReflect() protoreflect.Message {
+	mi := &file_varvepb_varve_proto_msgTypes[142]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Promotion.ProtoReflect.Descriptor instead.
+func (*Promotion) Descriptor() ([]byte, []int) {
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{142}
+}
+
+func (x *Promotion) GetAsked() uint64 {
+	if x != nil {
+		return x.Asked
+	}
+	return 0
+}
+
+func (x *Promotion) GetFinish() *ImportFinish {
+	if x != nil {
+		return x.Finish
+	}
+	return nil
+}
+
+func (x *Promotion) GetError() *Error {
+	if x != nil {
+		return x.Error
+	}
+	return nil
+}
+
+func (x *Promotion) GetSourceHead() uint64 {
+	if x != nil {
+		return x.SourceHead
+	}
+	return 0
+}
+
+func (x *Promotion) GetNotes() []string {
+	if x != nil {
+		return x.Notes
+	}
+	return nil
+}
+
+type ImportBranchIds struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ids           []uint64               `protobuf:"varint,1,rep,packed,name=ids,proto3" json:"ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ImportBranchIds) Reset() {
+	*x = ImportBranchIds{}
+	mi := &file_varvepb_varve_proto_msgTypes[143]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImportBranchIds) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImportBranchIds) ProtoMessage() {}
+
+func (x *ImportBranchIds) ProtoReflect() protoreflect.Message {
+	mi := &file_varvepb_varve_proto_msgTypes[143]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImportBranchIds.ProtoReflect.Descriptor instead.
+func (*ImportBranchIds) Descriptor() ([]byte, []int) {
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{143}
+}
+
+func (x *ImportBranchIds) GetIds() []uint64 {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
 // StagedVersion has these fields of a version's last part so far.
 type StagedVersion struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -10298,7 +11156,7 @@ type StagedVersion struct {
 
 func (x *StagedVersion) Reset() {
 	*x = StagedVersion{}
-	mi := &file_varvepb_varve_proto_msgTypes[134]
+	mi := &file_varvepb_varve_proto_msgTypes[144]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10310,7 +11168,7 @@ func (x *StagedVersion) String() string {
 func (*StagedVersion) ProtoMessage() {}
 
 func (x *StagedVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[134]
+	mi := &file_varvepb_varve_proto_msgTypes[144]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10323,7 +11181,7 @@ func (x *StagedVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagedVersion.ProtoReflect.Descriptor instead.
 func (*StagedVersion) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{134}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{144}
 }
 
 func (x *StagedVersion) GetEntry() *LogEntry {
@@ -10365,6 +11223,11 @@ type ImportRequest struct {
 	//	*ImportRequest_Lost
 	//	*ImportRequest_EndedBranches
 	//	*ImportRequest_UsedKeys
+	//	*ImportRequest_Contact
+	//	*ImportRequest_Round
+	//	*ImportRequest_DropBranches
+	//	*ImportRequest_AskPromotion
+	//	*ImportRequest_Promotion
 	//	*ImportRequest_Kept
 	Step          isImportRequest_Step `protobuf_oneof:"step"`
 	unknownFields protoimpl.UnknownFields
@@ -10373,7 +11236,7 @@ type ImportRequest struct {
 
 func (x *ImportRequest) Reset() {
 	*x = ImportRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[135]
+	mi := &file_varvepb_varve_proto_msgTypes[145]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10385,7 +11248,7 @@ func (x *ImportRequest) String() string {
 func (*ImportRequest) ProtoMessage() {}
 
 func (x *ImportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[135]
+	mi := &file_varvepb_varve_proto_msgTypes[145]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10398,7 +11261,7 @@ func (x *ImportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportRequest.ProtoReflect.Descriptor instead.
 func (*ImportRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{135}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{145}
 }
 
 func (x *ImportRequest) GetNamespace() string {
@@ -10519,6 +11382,51 @@ func (x *ImportRequest) GetUsedKeys() *UsedKeys {
 	return nil
 }
 
+func (x *ImportRequest) GetContact() *ImportContact {
+	if x != nil {
+		if x, ok := x.Step.(*ImportRequest_Contact); ok {
+			return x.Contact
+		}
+	}
+	return nil
+}
+
+func (x *ImportRequest) GetRound() *ImportRound {
+	if x != nil {
+		if x, ok := x.Step.(*ImportRequest_Round); ok {
+			return x.Round
+		}
+	}
+	return nil
+}
+
+func (x *ImportRequest) GetDropBranches() *ImportBranchIds {
+	if x != nil {
+		if x, ok := x.Step.(*ImportRequest_DropBranches); ok {
+			return x.DropBranches
+		}
+	}
+	return nil
+}
+
+func (x *ImportRequest) GetAskPromotion() uint64 {
+	if x != nil {
+		if x, ok := x.Step.(*ImportRequest_AskPromotion); ok {
+			return x.AskPromotion
+		}
+	}
+	return 0
+}
+
+func (x *ImportRequest) GetPromotion() *Promotion {
+	if x != nil {
+		if x, ok := x.Step.(*ImportRequest_Promotion); ok {
+			return x.Promotion
+		}
+	}
+	return nil
+}
+
 func (x *ImportRequest) GetKept() *ImportKept {
 	if x != nil {
 		if x, ok := x.Step.(*ImportRequest_Kept); ok {
@@ -10576,6 +11484,29 @@ type ImportRequest_UsedKeys struct {
 	UsedKeys *UsedKeys `protobuf:"bytes,640,opt,name=used_keys,json=usedKeys,proto3,oneof"`
 }
 
+type ImportRequest_Contact struct {
+	// These are for a mirror that follows, and are invalid below level 3.
+	Contact *ImportContact `protobuf:"bytes,195,opt,name=contact,proto3,oneof"`
+}
+
+type ImportRequest_Round struct {
+	Round *ImportRound `protobuf:"bytes,196,opt,name=round,proto3,oneof"`
+}
+
+type ImportRequest_DropBranches struct {
+	// Ends branches that have ended at the source.
+	DropBranches *ImportBranchIds `protobuf:"bytes,197,opt,name=drop_branches,json=dropBranches,proto3,oneof"`
+}
+
+type ImportRequest_AskPromotion struct {
+	// A random number, or 0 to withdraw the request.
+	AskPromotion uint64 `protobuf:"fixed64,198,opt,name=ask_promotion,json=askPromotion,proto3,oneof"`
+}
+
+type ImportRequest_Promotion struct {
+	Promotion *Promotion `protobuf:"bytes,199,opt,name=promotion,proto3,oneof"`
+}
+
 type ImportRequest_Kept struct {
 	// It is invalid below level 3.
 	Kept *ImportKept `protobuf:"bytes,120,opt,name=kept,proto3,oneof"`
@@ -10601,6 +11532,16 @@ func (*ImportRequest_EndedBranches) isImportRequest_Step() {}
 
 func (*ImportRequest_UsedKeys) isImportRequest_Step() {}
 
+func (*ImportRequest_Contact) isImportRequest_Step() {}
+
+func (*ImportRequest_Round) isImportRequest_Step() {}
+
+func (*ImportRequest_DropBranches) isImportRequest_Step() {}
+
+func (*ImportRequest_AskPromotion) isImportRequest_Step() {}
+
+func (*ImportRequest_Promotion) isImportRequest_Step() {}
+
 func (*ImportRequest_Kept) isImportRequest_Step() {}
 
 // ImportVersions makes whole versions, whose numbers follow the head one by one, of blocks that the mirror has. It may make only the
@@ -10615,7 +11556,7 @@ type ImportVersions struct {
 
 func (x *ImportVersions) Reset() {
 	*x = ImportVersions{}
-	mi := &file_varvepb_varve_proto_msgTypes[136]
+	mi := &file_varvepb_varve_proto_msgTypes[146]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10627,7 +11568,7 @@ func (x *ImportVersions) String() string {
 func (*ImportVersions) ProtoMessage() {}
 
 func (x *ImportVersions) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[136]
+	mi := &file_varvepb_varve_proto_msgTypes[146]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10640,7 +11581,7 @@ func (x *ImportVersions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportVersions.ProtoReflect.Descriptor instead.
 func (*ImportVersions) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{136}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{146}
 }
 
 func (x *ImportVersions) GetVersions() []*FeedVersion {
@@ -10661,7 +11602,7 @@ type ImportBegin struct {
 
 func (x *ImportBegin) Reset() {
 	*x = ImportBegin{}
-	mi := &file_varvepb_varve_proto_msgTypes[137]
+	mi := &file_varvepb_varve_proto_msgTypes[147]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10673,7 +11614,7 @@ func (x *ImportBegin) String() string {
 func (*ImportBegin) ProtoMessage() {}
 
 func (x *ImportBegin) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[137]
+	mi := &file_varvepb_varve_proto_msgTypes[147]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10686,7 +11627,7 @@ func (x *ImportBegin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportBegin.ProtoReflect.Descriptor instead.
 func (*ImportBegin) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{137}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{147}
 }
 
 func (x *ImportBegin) GetBranch() *Transaction {
@@ -10704,14 +11645,16 @@ type ImportPart struct {
 	BranchId    uint64                 `protobuf:"varint,2,opt,name=branch_id,json=branchId,proto3" json:"branch_id,omitempty"`
 	Part        *FeedVersion           `protobuf:"bytes,3,opt,name=part,proto3" json:"part,omitempty"`
 	// From level 2 on, in place of a part: a feed's, of the moment that the branch now shows.
-	BranchSums    []byte `protobuf:"bytes,603,opt,name=branch_sums,json=branchSums,proto3" json:"branch_sums,omitempty"`
+	BranchSums []byte `protobuf:"bytes,603,opt,name=branch_sums,json=branchSums,proto3" json:"branch_sums,omitempty"`
+	// With that, in a mirror that follows: that moment.
+	AsOf          uint64 `protobuf:"varint,195,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ImportPart) Reset() {
 	*x = ImportPart{}
-	mi := &file_varvepb_varve_proto_msgTypes[138]
+	mi := &file_varvepb_varve_proto_msgTypes[148]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10723,7 +11666,7 @@ func (x *ImportPart) String() string {
 func (*ImportPart) ProtoMessage() {}
 
 func (x *ImportPart) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[138]
+	mi := &file_varvepb_varve_proto_msgTypes[148]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10736,7 +11679,7 @@ func (x *ImportPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportPart.ProtoReflect.Descriptor instead.
 func (*ImportPart) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{138}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{148}
 }
 
 func (x *ImportPart) GetTransaction() string {
@@ -10767,6 +11710,13 @@ func (x *ImportPart) GetBranchSums() []byte {
 	return nil
 }
 
+func (x *ImportPart) GetAsOf() uint64 {
+	if x != nil {
+		return x.AsOf
+	}
+	return 0
+}
+
 // ImportLost has a transaction hold blocks that the source has lost for good. Files may then name them, and are damaged until those bytes are uploaded.
 type ImportLost struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -10779,7 +11729,7 @@ type ImportLost struct {
 
 func (x *ImportLost) Reset() {
 	*x = ImportLost{}
-	mi := &file_varvepb_varve_proto_msgTypes[139]
+	mi := &file_varvepb_varve_proto_msgTypes[149]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10791,7 +11741,7 @@ func (x *ImportLost) String() string {
 func (*ImportLost) ProtoMessage() {}
 
 func (x *ImportLost) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[139]
+	mi := &file_varvepb_varve_proto_msgTypes[149]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10804,7 +11754,7 @@ func (x *ImportLost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportLost.ProtoReflect.Descriptor instead.
 func (*ImportLost) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{139}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{149}
 }
 
 func (x *ImportLost) GetTransaction() string {
@@ -10831,7 +11781,7 @@ type ImportSnapshots struct {
 
 func (x *ImportSnapshots) Reset() {
 	*x = ImportSnapshots{}
-	mi := &file_varvepb_varve_proto_msgTypes[140]
+	mi := &file_varvepb_varve_proto_msgTypes[150]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10843,7 +11793,7 @@ func (x *ImportSnapshots) String() string {
 func (*ImportSnapshots) ProtoMessage() {}
 
 func (x *ImportSnapshots) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[140]
+	mi := &file_varvepb_varve_proto_msgTypes[150]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10856,7 +11806,7 @@ func (x *ImportSnapshots) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportSnapshots.ProtoReflect.Descriptor instead.
 func (*ImportSnapshots) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{140}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{150}
 }
 
 func (x *ImportSnapshots) GetSnapshots() []*Snapshot {
@@ -10877,7 +11827,7 @@ type ImportKept struct {
 
 func (x *ImportKept) Reset() {
 	*x = ImportKept{}
-	mi := &file_varvepb_varve_proto_msgTypes[141]
+	mi := &file_varvepb_varve_proto_msgTypes[151]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10889,7 +11839,7 @@ func (x *ImportKept) String() string {
 func (*ImportKept) ProtoMessage() {}
 
 func (x *ImportKept) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[141]
+	mi := &file_varvepb_varve_proto_msgTypes[151]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10902,7 +11852,7 @@ func (x *ImportKept) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportKept.ProtoReflect.Descriptor instead.
 func (*ImportKept) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{141}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{151}
 }
 
 func (x *ImportKept) GetListed() []*Kept {
@@ -10922,14 +11872,18 @@ type ImportFinish struct {
 	Settings *Settings `protobuf:"bytes,3,opt,name=settings,proto3" json:"settings,omitempty"`
 	// It is a conflict unless this transaction is still open. A recovery ends it, and may have lost what was compared since it began.
 	// It is invalid below level 2.
-	Witness       string `protobuf:"bytes,600,opt,name=witness,proto3" json:"witness,omitempty"`
+	Witness string `protobuf:"bytes,600,opt,name=witness,proto3" json:"witness,omitempty"`
+	// It is a conflict unless the Promotion with this `asked` still stands.
+	Promotion uint64 `protobuf:"fixed64,195,opt,name=promotion,proto3" json:"promotion,omitempty"`
+	// Goes on without the source, from whatever the mirror has. No other field then counts. It is invalid below level 3.
+	Forced        bool `protobuf:"varint,196,opt,name=forced,proto3" json:"forced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ImportFinish) Reset() {
 	*x = ImportFinish{}
-	mi := &file_varvepb_varve_proto_msgTypes[142]
+	mi := &file_varvepb_varve_proto_msgTypes[152]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10941,7 +11895,7 @@ func (x *ImportFinish) String() string {
 func (*ImportFinish) ProtoMessage() {}
 
 func (x *ImportFinish) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[142]
+	mi := &file_varvepb_varve_proto_msgTypes[152]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10954,7 +11908,7 @@ func (x *ImportFinish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportFinish.ProtoReflect.Descriptor instead.
 func (*ImportFinish) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{142}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{152}
 }
 
 func (x *ImportFinish) GetHead() uint64 {
@@ -10985,6 +11939,20 @@ func (x *ImportFinish) GetWitness() string {
 	return ""
 }
 
+func (x *ImportFinish) GetPromotion() uint64 {
+	if x != nil {
+		return x.Promotion
+	}
+	return 0
+}
+
+func (x *ImportFinish) GetForced() bool {
+	if x != nil {
+		return x.Forced
+	}
+	return false
+}
+
 type GetUpgradeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -10993,7 +11961,7 @@ type GetUpgradeRequest struct {
 
 func (x *GetUpgradeRequest) Reset() {
 	*x = GetUpgradeRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[143]
+	mi := &file_varvepb_varve_proto_msgTypes[153]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11005,7 +11973,7 @@ func (x *GetUpgradeRequest) String() string {
 func (*GetUpgradeRequest) ProtoMessage() {}
 
 func (x *GetUpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[143]
+	mi := &file_varvepb_varve_proto_msgTypes[153]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11018,7 +11986,7 @@ func (x *GetUpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUpgradeRequest.ProtoReflect.Descriptor instead.
 func (*GetUpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{143}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{153}
 }
 
 type FinishUpgradeRequest struct {
@@ -11029,7 +11997,7 @@ type FinishUpgradeRequest struct {
 
 func (x *FinishUpgradeRequest) Reset() {
 	*x = FinishUpgradeRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[144]
+	mi := &file_varvepb_varve_proto_msgTypes[154]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11041,7 +12009,7 @@ func (x *FinishUpgradeRequest) String() string {
 func (*FinishUpgradeRequest) ProtoMessage() {}
 
 func (x *FinishUpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[144]
+	mi := &file_varvepb_varve_proto_msgTypes[154]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11054,7 +12022,7 @@ func (x *FinishUpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishUpgradeRequest.ProtoReflect.Descriptor instead.
 func (*FinishUpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{144}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{154}
 }
 
 type Upgrade struct {
@@ -11077,7 +12045,7 @@ type Upgrade struct {
 
 func (x *Upgrade) Reset() {
 	*x = Upgrade{}
-	mi := &file_varvepb_varve_proto_msgTypes[145]
+	mi := &file_varvepb_varve_proto_msgTypes[155]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11089,7 +12057,7 @@ func (x *Upgrade) String() string {
 func (*Upgrade) ProtoMessage() {}
 
 func (x *Upgrade) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[145]
+	mi := &file_varvepb_varve_proto_msgTypes[155]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11102,7 +12070,7 @@ func (x *Upgrade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upgrade.ProtoReflect.Descriptor instead.
 func (*Upgrade) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{145}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{155}
 }
 
 func (x *Upgrade) GetLevel() uint32 {
@@ -11168,7 +12136,7 @@ type LeftBehind struct {
 
 func (x *LeftBehind) Reset() {
 	*x = LeftBehind{}
-	mi := &file_varvepb_varve_proto_msgTypes[146]
+	mi := &file_varvepb_varve_proto_msgTypes[156]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11180,7 +12148,7 @@ func (x *LeftBehind) String() string {
 func (*LeftBehind) ProtoMessage() {}
 
 func (x *LeftBehind) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[146]
+	mi := &file_varvepb_varve_proto_msgTypes[156]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11193,7 +12161,7 @@ func (x *LeftBehind) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeftBehind.ProtoReflect.Descriptor instead.
 func (*LeftBehind) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{146}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{156}
 }
 
 func (x *LeftBehind) GetWhat() string {
@@ -11229,7 +12197,7 @@ type NodeBuild struct {
 
 func (x *NodeBuild) Reset() {
 	*x = NodeBuild{}
-	mi := &file_varvepb_varve_proto_msgTypes[147]
+	mi := &file_varvepb_varve_proto_msgTypes[157]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11241,7 +12209,7 @@ func (x *NodeBuild) String() string {
 func (*NodeBuild) ProtoMessage() {}
 
 func (x *NodeBuild) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[147]
+	mi := &file_varvepb_varve_proto_msgTypes[157]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11254,7 +12222,7 @@ func (x *NodeBuild) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeBuild.ProtoReflect.Descriptor instead.
 func (*NodeBuild) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{147}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{157}
 }
 
 func (x *NodeBuild) GetName() string {
@@ -11455,7 +12423,7 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\x18ListPublicationsResponse\x129\n" +
 	"\fpublications\x18\x01 \x03(\v2\x15.varve.v1.PublicationR\fpublications\x12+\n" +
 	"\x11public_namespaces\x18\x02 \x03(\tR\x10publicNamespaces\"\x0f\n" +
-	"\rStatusRequest\"\x9c\f\n" +
+	"\rStatusRequest\"\xcc\f\n" +
 	"\x0eStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x16\n" +
@@ -11494,7 +12462,8 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\fwrite_p50_ms\x18# \x01(\rR\n" +
 	"writeP50Ms\x12 \n" +
 	"\fwrite_p99_ms\x18$ \x01(\rR\n" +
-	"writeP99Ms\x12G\n" +
+	"writeP99Ms\x12.\n" +
+	"\amirrors\x18\xc3\x01 \x03(\v2\x13.varve.v1.MirrorLagR\amirrors\x12G\n" +
 	"\x11open_transactions\x18x \x03(\v2\x1a.varve.v1.OpenTransactionsR\x10openTransactions\x12,\n" +
 	"\abalance\x18\x91\x01 \x01(\v2\x11.varve.v1.BalanceR\abalance\x127\n" +
 	"\rmeta_forecast\x18y \x01(\v2\x12.varve.v1.ForecastR\fmetaForecast\x129\n" +
@@ -11510,7 +12479,10 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\n" +
 	"least_full\x18\x01 \x01(\x01R\tleastFull\x12\x1b\n" +
 	"\tmost_full\x18\x02 \x01(\x01R\bmostFull\x12\"\n" +
-	"\rbytes_to_move\x18\x03 \x01(\x04R\vbytesToMove\"@\n" +
+	"\rbytes_to_move\x18\x03 \x01(\x04R\vbytesToMove\"9\n" +
+	"\tMirrorLag\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\aseconds\x18\x02 \x01(\x04R\aseconds\"@\n" +
 	"\x04Zone\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\rR\x05nodes\x12\x0e\n" +
@@ -11657,7 +12629,7 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\runtil_unix_ms\x18\x02 \x01(\x03R\vuntilUnixMs\"4\n" +
 	"\x06Scheme\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\rR\x04data\x12\x16\n" +
-	"\x06parity\x18\x02 \x01(\rR\x06parity\"\x9a\x05\n" +
+	"\x06parity\x18\x02 \x01(\rR\x06parity\"\xcc\x05\n" +
 	"\bSettings\x12#\n" +
 	"\n" +
 	"protection\x18\x01 \x01(\tH\x00R\n" +
@@ -11672,9 +12644,11 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\x10keep_keys_for_ms\x18\b \x01(\x04H\x05R\rkeepKeysForMs\x88\x01\x01\x12$\n" +
 	"\vquota_bytes\x18x \x01(\x04H\x06R\n" +
 	"quotaBytes\x88\x01\x01\x12\x1f\n" +
-	"\bhard_cap\x18\xa0\x01 \x01(\bH\aR\ahardCap\x88\x01\x01\x12)\n" +
-	"\x0ekeep_hourly_ms\x18y \x01(\x04H\bR\fkeepHourlyMs\x88\x01\x01\x12'\n" +
-	"\rkeep_daily_ms\x18z \x01(\x04H\tR\vkeepDailyMs\x88\x01\x01B\r\n" +
+	"\bhard_cap\x18\xa0\x01 \x01(\bH\aR\ahardCap\x88\x01\x01\x12\"\n" +
+	"\tprotected\x18\xc3\x01 \x01(\bH\bR\tprotected\x88\x01\x01\x12)\n" +
+	"\x0ekeep_hourly_ms\x18y \x01(\x04H\tR\fkeepHourlyMs\x88\x01\x01\x12'\n" +
+	"\rkeep_daily_ms\x18z \x01(\x04H\n" +
+	"R\vkeepDailyMs\x88\x01\x01B\r\n" +
 	"\v_protectionB\r\n" +
 	"\v_block_sizeB\x10\n" +
 	"\x0e_keep_versionsB\x0e\n" +
@@ -11682,9 +12656,11 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\x11_max_staged_bytesB\x13\n" +
 	"\x11_keep_keys_for_msB\x0e\n" +
 	"\f_quota_bytesB\v\n" +
-	"\t_hard_capB\x11\n" +
+	"\t_hard_capB\f\n" +
+	"\n" +
+	"_protectedB\x11\n" +
 	"\x0f_keep_hourly_msB\x10\n" +
-	"\x0e_keep_daily_ms\"\xc5\x06\n" +
+	"\x0e_keep_daily_ms\"\xeb\x06\n" +
 	"\tNamespace\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x12\n" +
@@ -11712,7 +12688,8 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"recoveries\x18P \x03(\v2\x12.varve.v1.RecoveryR\n" +
 	"recoveries\x12\x1c\n" +
 	"\x06origin\x18\x8e\x02 \x01(\x04H\x00R\x06origin\x88\x01\x01\x12)\n" +
-	"\x06mirror\x18\x8f\x02 \x01(\v2\x10.varve.v1.MirrorR\x06mirror\x12\x19\n" +
+	"\x06mirror\x18\x8f\x02 \x01(\v2\x10.varve.v1.MirrorR\x06mirror\x12$\n" +
+	"\rcluster_level\x18\xc3\x01 \x01(\rR\fclusterLevel\x12\x19\n" +
 	"\alimited\x18\xaf\x01 \x01(\bR\alimited\x12)\n" +
 	"\x10thinned_versions\x18x \x01(\x04R\x0fthinnedVersionsB\t\n" +
 	"\a_origin\"\xd5\x01\n" +
@@ -11786,7 +12763,7 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\n" +
 	"missing_ok\x18\x04 \x01(\bR\tmissingOk\"$\n" +
 	"\aRestore\x12\x19\n" +
-	"\bfrom_ref\x18\x01 \x01(\tR\afromRef\"\xa5\x02\n" +
+	"\bfrom_ref\x18\x01 \x01(\tR\afromRef\"\xda\x02\n" +
 	"\rCommitOptions\x122\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\v2\x13.varve.v1.RequestIdR\trequestId\x12\x18\n" +
@@ -11794,11 +12771,13 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\x0fidempotency_key\x18\x03 \x01(\tR\x0eidempotencyKey\x12\x1c\n" +
 	"\aif_head\x18\x04 \x01(\x04H\x00R\x06ifHead\x88\x01\x01\x12\x16\n" +
 	"\x06author\x18\x05 \x01(\tR\x06author\x12\x1c\n" +
-	"\tcommitter\x18\f \x01(\tR\tcommitter\x12\x1d\n" +
+	"\tcommitter\x18\f \x01(\tR\tcommitter\x12\x1a\n" +
+	"\bby_admin\x18\xc4\x01 \x01(\bR\abyAdmin\x12\x1d\n" +
 	"\n" +
 	"key_digest\x18i \x01(\fR\tkeyDigest\x12\x1e\n" +
 	"\n" +
-	"write_name\x18\x89\x04 \x01(\fR\twriteNameB\n" +
+	"write_name\x18\x89\x04 \x01(\fR\twriteName\x12\x17\n" +
+	"\x06labels\x18\xc3\x01 \x03(\tR\x06labelsB\n" +
 	"\n" +
 	"\b_if_head\"\xce\x01\n" +
 	"\rCommitRequest\x12\x1c\n" +
@@ -11884,9 +12863,10 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\aContent\x12\"\n" +
 	"\x04file\x18\x01 \x01(\v2\x0e.varve.v1.FileR\x04file\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12%\n" +
-	"\x05error\x18\x03 \x01(\v2\x0f.varve.v1.ErrorR\x05error\"\xa7\x01\n" +
+	"\x05error\x18\x03 \x01(\v2\x0f.varve.v1.ErrorR\x05error\"\xc0\x01\n" +
 	"\x15CreateSnapshotRequest\x12\x1c\n" +
-	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x10\n" +
+	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x17\n" +
+	"\x06labels\x18\xc3\x01 \x03(\tR\x06labels\x12\x10\n" +
 	"\x03ref\x18\x02 \x01(\tR\x03ref\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x122\n" +
 	"\n" +
@@ -11896,32 +12876,35 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x122\n" +
 	"\n" +
-	"request_id\x18\x03 \x01(\v2\x13.varve.v1.RequestIdR\trequestId\"\x86\x01\n" +
+	"request_id\x18\x03 \x01(\v2\x13.varve.v1.RequestIdR\trequestId\"\xaa\x01\n" +
 	"\x14ListSnapshotsRequest\x12\x1c\n" +
-	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x12\n" +
+	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\"\n" +
+	"\ftakes_labels\x18\xc3\x01 \x01(\bR\vtakesLabels\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x19\n" +
 	"\aremoved\x18\x8e\x02 \x01(\bR\aremoved\x12!\n" +
 	"\fwith_folders\x18x \x01(\bR\vwithFolders\"]\n" +
 	"\x15ListSnapshotsResponse\x120\n" +
 	"\tsnapshots\x18\x01 \x03(\v2\x12.varve.v1.SnapshotR\tsnapshots\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\tR\x04next\"\xbf\x01\n" +
+	"\x04next\x18\x02 \x01(\tR\x04next\"\xd8\x01\n" +
 	"\bSnapshot\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12&\n" +
 	"\x0fcreated_unix_ms\x18\x03 \x01(\x03R\rcreatedUnixMs\x12*\n" +
-	"\x11committed_unix_ms\x18\x04 \x01(\x03R\x0fcommittedUnixMs\x12\x19\n" +
+	"\x11committed_unix_ms\x18\x04 \x01(\x03R\x0fcommittedUnixMs\x12\x17\n" +
+	"\x06labels\x18\xc3\x01 \x03(\tR\x06labels\x12\x19\n" +
 	"\aremoved\x18\x8e\x02 \x01(\bR\aremoved\x12\x16\n" +
-	"\x06folder\x18x \x01(\tR\x06folder\"z\n" +
+	"\x06folder\x18x \x01(\tR\x06folder\"\x93\x01\n" +
 	"\n" +
 	"LogRequest\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x10\n" +
 	"\x03ref\x18\x02 \x01(\tR\x03ref\x12\x12\n" +
 	"\x04path\x18\x03 \x01(\tR\x04path\x12\x12\n" +
 	"\x04from\x18\x04 \x01(\x04R\x04from\x12\x14\n" +
-	"\x05limit\x18\x05 \x01(\rR\x05limit\"O\n" +
+	"\x05limit\x18\x05 \x01(\rR\x05limit\x12\x17\n" +
+	"\x06labels\x18\xc3\x01 \x03(\tR\x06labels\"O\n" +
 	"\vLogResponse\x12,\n" +
 	"\aentries\x18\x01 \x03(\v2\x12.varve.v1.LogEntryR\aentries\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\x04R\x04next\"\xb0\x02\n" +
+	"\x04next\x18\x02 \x01(\x04R\x04next\"\xc9\x02\n" +
 	"\bLogEntry\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x12\x16\n" +
@@ -11930,7 +12913,8 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\achanges\x18\x05 \x01(\x04R\achanges\x12\x16\n" +
 	"\x06action\x18\x06 \x01(\tR\x06action\x12\x18\n" +
 	"\aexpired\x18\a \x01(\bR\aexpired\x12\x1c\n" +
-	"\tcommitter\x18\f \x01(\tR\tcommitter\x12\x18\n" +
+	"\tcommitter\x18\f \x01(\tR\tcommitter\x12\x17\n" +
+	"\x06labels\x18\xc3\x01 \x03(\tR\x06labels\x12\x18\n" +
 	"\athinned\x18x \x01(\bR\athinned\x12\x17\n" +
 	"\akept_in\x18y \x01(\x04R\x06keptIn\x12\"\n" +
 	"\x04kept\x18z \x01(\v2\x0e.varve.v1.KeptR\x04kept\"Z\n" +
@@ -11960,7 +12944,19 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05bytes\x18\x03 \x01(\x04R\x05bytes\x12\x1b\n" +
-	"\town_bytes\x18\x04 \x01(\x04R\bownBytes\"\xbd\x01\n" +
+	"\town_bytes\x18\x04 \x01(\x04R\bownBytes\"\x82\x01\n" +
+	"\fWatchRequest\x12\x1c\n" +
+	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x16\n" +
+	"\x06folder\x18\x02 \x01(\tR\x06folder\x12\x19\n" +
+	"\x05after\x18\x03 \x01(\x04H\x00R\x05after\x88\x01\x01\x12\x17\n" +
+	"\await_ms\x18\x04 \x01(\rR\x06waitMsB\b\n" +
+	"\x06_after\"_\n" +
+	"\rWatchResponse\x124\n" +
+	"\bversions\x18\x01 \x03(\v2\x18.varve.v1.WatchedVersionR\bversions\x12\x18\n" +
+	"\areached\x18\x02 \x01(\x04R\areached\"j\n" +
+	"\x0eWatchedVersion\x12(\n" +
+	"\x05entry\x18\x01 \x01(\v2\x12.varve.v1.LogEntryR\x05entry\x12.\n" +
+	"\brecovery\x18\x02 \x01(\v2\x12.varve.v1.RecoveryR\brecovery\"\xbd\x01\n" +
 	"\vDiffRequest\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x19\n" +
 	"\bfrom_ref\x18\x02 \x01(\tR\afromRef\x12\x15\n" +
@@ -11998,7 +12994,7 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"protection\x12'\n" +
 	"\x06blocks\x18\x03 \x03(\v2\x0f.varve.v1.BlockR\x06blocks\"*\n" +
 	"\x12FindBlocksResponse\x12\x14\n" +
-	"\x05found\x18\x01 \x03(\bR\x05found\"\x96\x03\n" +
+	"\x05found\x18\x01 \x03(\bR\x05found\"\xb8\x03\n" +
 	"\x17BeginTransactionRequest\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x15\n" +
 	"\x06ttl_ms\x18\x02 \x01(\x04R\x05ttlMs\x122\n" +
@@ -12013,14 +13009,17 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"for_mirror\x18\xa2\x02 \x01(\bR\tforMirror\x12'\n" +
 	"\funused_place\x18\x80\x05 \x01(\rH\x00R\vunusedPlace\x88\x01\x01\x12'\n" +
 	"\x0fidempotency_key\x18\t \x01(\tR\x0eidempotencyKey\x12\x1a\n" +
-	"\bkeep_key\x18\x81\x05 \x01(\bR\akeepKeyB\x0f\n" +
-	"\r_unused_place\"\xcc\x01\n" +
+	"\bkeep_key\x18\x81\x05 \x01(\bR\akeepKey\x12 \n" +
+	"\vholds_later\x18\xc3\x01 \x01(\bR\n" +
+	"holdsLaterB\x0f\n" +
+	"\r_unused_place\"\xe8\x01\n" +
 	"\x18CommitTransactionRequest\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12 \n" +
 	"\vtransaction\x18\x02 \x01(\tR\vtransaction\x121\n" +
 	"\aoptions\x18\x03 \x01(\v2\x17.varve.v1.CommitOptionsR\aoptions\x12\x1f\n" +
 	"\von_conflict\x18\x04 \x01(\tR\n" +
-	"onConflict\x12\x1c\n" +
+	"onConflict\x12\x1a\n" +
+	"\bif_state\x18\xc3\x01 \x01(\tR\aifState\x12\x1c\n" +
 	"\tbranch_id\x18\xc9\x04 \x01(\x04R\bbranchId\"\xa6\x01\n" +
 	"\x12TransactionRequest\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12 \n" +
@@ -12041,7 +13040,7 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\x18ListTransactionsResponse\x129\n" +
 	"\ftransactions\x18\x01 \x03(\v2\x15.varve.v1.TransactionR\ftransactions\x12.\n" +
 	"\x05ended\x18\xd8\x04 \x01(\v2\x17.varve.v1.EndedBranchesR\x05ended\x12\x12\n" +
-	"\x04next\x18x \x01(\x04R\x04next\"\xa3\x02\n" +
+	"\x04next\x18x \x01(\x04R\x04next\"\x92\x03\n" +
 	"\vTransaction\x12\x10\n" +
 	"\x03ref\x18\x01 \x01(\tR\x03ref\x12\x12\n" +
 	"\x04base\x18\x02 \x01(\x04R\x04base\x12\x14\n" +
@@ -12051,7 +13050,11 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\x06ttl_ms\x18\x06 \x01(\x04R\x05ttlMs\x12\x17\n" +
 	"\aidle_ms\x18\a \x01(\x04R\x06idleMs\x12\"\n" +
 	"\rbegan_unix_ms\x18\b \x01(\x03R\vbeganUnixMs\x12\x16\n" +
-	"\x06author\x18\t \x01(\tR\x06author\x12!\n" +
+	"\x06author\x18\t \x01(\tR\x06author\x12#\n" +
+	"\rbrought_as_of\x18\xc3\x01 \x01(\x04R\vbroughtAsOf\x12&\n" +
+	"\x0epartly_brought\x18\xc4\x01 \x01(\bR\rpartlyBrought\x12 \n" +
+	"\vmerge_state\x18\xc5\x01 \x01(\tR\n" +
+	"mergeState\x12!\n" +
 	"\tbranch_id\x18\xc9\x04 \x01(\x04H\x00R\bbranchId\x88\x01\x01B\f\n" +
 	"\n" +
 	"_branch_id\"C\n" +
@@ -12074,7 +13077,7 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"shardBytes\x12%\n" +
 	"\x0emissing_shards\x18\v \x01(\x04R\rmissingShards\x12%\n" +
 	"\x0egarbage_shards\x18\f \x01(\x04R\rgarbageShards\x12#\n" +
-	"\rgarbage_bytes\x18\r \x01(\x04R\fgarbageBytes\"\x91\x02\n" +
+	"\rgarbage_bytes\x18\r \x01(\x04R\fgarbageBytes\"\xd3\x02\n" +
 	"\vFeedRequest\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x12\n" +
@@ -12083,8 +13086,10 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\askip_to\x18\x05 \x01(\tR\x06skipTo\x12'\n" +
 	"\x0fdeletions_up_to\x18\xa2\x02 \x01(\x04R\rdeletionsUpTo\x12&\n" +
 	"\x0edeletions_from\x18\xa3\x02 \x01(\fR\rdeletionsFrom\x12)\n" +
-	"\rwritten_after\x18\xd8\x04 \x01(\x04H\x00R\fwrittenAfter\x88\x01\x01B\x10\n" +
-	"\x0e_written_after\"\xf5\x01\n" +
+	"\rwritten_after\x18\xd8\x04 \x01(\x04H\x00R\fwrittenAfter\x88\x01\x01\x12\"\n" +
+	"\ftakes_labels\x18\xc3\x01 \x01(\bR\vtakesLabels\x12\x1c\n" +
+	"\tbacked_up\x18\xc4\x01 \x01(\bR\bbackedUpB\x10\n" +
+	"\x0e_written_after\"\xaa\x02\n" +
 	"\fFeedResponse\x121\n" +
 	"\bversions\x18\x01 \x03(\v2\x15.varve.v1.FeedVersionR\bversions\x122\n" +
 	"\tdeletions\x18\xa2\x02 \x01(\v2\x13.varve.v1.DeletionsR\tdeletions\x12\x14\n" +
@@ -12092,7 +13097,13 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\flast_written\x18\xd9\x04 \x01(\x04R\vlastWritten\x12\"\n" +
 	"\ffresh_blocks\x18\xda\x04 \x03(\fR\vfreshBlocks\x12 \n" +
 	"\vbranch_sums\x18\xdb\x04 \x01(\fR\n" +
-	"branchSums\"X\n" +
+	"branchSums\x123\n" +
+	"\bposition\x18\xc3\x01 \x01(\v2\x16.varve.v1.FeedPositionR\bposition\"|\n" +
+	"\fFeedPosition\x12\x12\n" +
+	"\x04head\x18\x01 \x01(\x04R\x04head\x12\x13\n" +
+	"\x05as_of\x18\x02 \x01(\x04R\x04asOf\x12&\n" +
+	"\x0fsnapshots_as_of\x18\x03 \x01(\x04R\rsnapshotsAsOf\x12\x1b\n" +
+	"\tlogged_ms\x18\x04 \x01(\x04R\bloggedMs\"X\n" +
 	"\x0fFeedKeysRequest\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12'\n" +
 	"\x04from\x18\x02 \x01(\v2\x13.varve.v1.KeysPlaceR\x04from\"}\n" +
@@ -12157,18 +13168,51 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\vanswered_at\x18\x03 \x01(\x04R\n" +
 	"answeredAt\x12\x18\n" +
 	"\aclaimed\x18\x04 \x01(\bR\aclaimed\x12\x1c\n" +
-	"\tunwritten\x18\x05 \x01(\bR\tunwritten\"\xe2\x01\n" +
+	"\tunwritten\x18\x05 \x01(\bR\tunwritten\"\x96\x02\n" +
 	"\x06Mirror\x12\x1b\n" +
 	"\tsource_id\x18\x01 \x01(\x06R\bsourceId\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\tR\x06source\x12 \n" +
 	"\vtransaction\x18\x03 \x01(\tR\vtransaction\x12/\n" +
 	"\x06staged\x18\x04 \x01(\v2\x17.varve.v1.StagedVersionR\x06staged\x12(\n" +
 	"\x0flacks_deletions\x18\xa2\x02 \x01(\bR\x0elacksDeletions\x12&\n" +
-	"\x0edeletions_next\x18\xa3\x02 \x01(\fR\rdeletionsNext\"u\n" +
+	"\x0edeletions_next\x18\xa3\x02 \x01(\fR\rdeletionsNext\x122\n" +
+	"\tfollowing\x18\xc3\x01 \x01(\v2\x13.varve.v1.FollowingR\tfollowing\"\xb7\x02\n" +
+	"\tFollowing\x12\"\n" +
+	"\rbegan_unix_ms\x18\x01 \x01(\x03R\vbeganUnixMs\x121\n" +
+	"\acontact\x18\x02 \x01(\v2\x17.varve.v1.ImportContactR\acontact\x12&\n" +
+	"\x0fcontact_unix_ms\x18\x03 \x01(\x03R\rcontactUnixMs\x12+\n" +
+	"\x05round\x18\x04 \x01(\v2\x15.varve.v1.ImportRoundR\x05round\x12\"\n" +
+	"\rlevel_unix_ms\x18\x05 \x01(\x03R\vlevelUnixMs\x12'\n" +
+	"\x0fpromotion_asked\x18\x06 \x01(\x06R\x0epromotionAsked\x121\n" +
+	"\tpromotion\x18\a \x01(\v2\x13.varve.v1.PromotionR\tpromotion\"\x85\x01\n" +
+	"\rImportContact\x12\x18\n" +
+	"\atrouble\x18\x01 \x01(\tR\atrouble\x12\x18\n" +
+	"\astopped\x18\x02 \x01(\bR\astopped\x12\x1f\n" +
+	"\vsource_head\x18\x03 \x01(\x04R\n" +
+	"sourceHead\x12\x1f\n" +
+	"\vsource_hold\x18\x04 \x01(\tR\n" +
+	"sourceHold\"\xda\x01\n" +
+	"\vImportRound\x12\x19\n" +
+	"\bafter_id\x18\x01 \x01(\x06R\aafterId\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x17\n" +
+	"\atook_ms\x18\x03 \x01(\x04R\x06tookMs\x12$\n" +
+	"\x0ekeys_logged_ms\x18\x04 \x01(\x04R\fkeysLoggedMs\x12\x1b\n" +
+	"\tkeep_from\x18\x05 \x01(\x04R\bkeepFrom\x12*\n" +
+	"\x06limits\x18\x06 \x01(\v2\x12.varve.v1.SettingsR\x06limits\x12\x18\n" +
+	"\alacking\x18\a \x03(\tR\alacking\"\xaf\x01\n" +
+	"\tPromotion\x12\x14\n" +
+	"\x05asked\x18\x01 \x01(\x06R\x05asked\x12.\n" +
+	"\x06finish\x18\x02 \x01(\v2\x16.varve.v1.ImportFinishR\x06finish\x12%\n" +
+	"\x05error\x18\x03 \x01(\v2\x0f.varve.v1.ErrorR\x05error\x12\x1f\n" +
+	"\vsource_head\x18\x04 \x01(\x04R\n" +
+	"sourceHead\x12\x14\n" +
+	"\x05notes\x18\x05 \x03(\tR\x05notes\"#\n" +
+	"\x0fImportBranchIds\x12\x10\n" +
+	"\x03ids\x18\x01 \x03(\x04R\x03ids\"u\n" +
 	"\rStagedVersion\x12(\n" +
 	"\x05entry\x18\x01 \x01(\v2\x12.varve.v1.LogEntryR\x05entry\x12\x12\n" +
 	"\x04next\x18\x04 \x01(\tR\x04next\x12&\n" +
-	"\x04gaps\x18\x06 \x03(\v2\x12.varve.v1.RecoveryR\x04gaps\"\xa6\x05\n" +
+	"\x04gaps\x18\x06 \x03(\v2\x12.varve.v1.RecoveryR\x04gaps\"\xad\a\n" +
 	"\rImportRequest\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x122\n" +
 	"\n" +
@@ -12183,20 +13227,26 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\tdeletions\x18\xa2\x02 \x01(\v2\x13.varve.v1.DeletionsH\x00R\tdeletions\x12+\n" +
 	"\x04lost\x18\xa3\x02 \x01(\v2\x14.varve.v1.ImportLostH\x00R\x04lost\x12A\n" +
 	"\x0eended_branches\x18\xd8\x04 \x01(\v2\x17.varve.v1.EndedBranchesH\x00R\rendedBranches\x122\n" +
-	"\tused_keys\x18\x80\x05 \x01(\v2\x12.varve.v1.UsedKeysH\x00R\busedKeys\x12*\n" +
+	"\tused_keys\x18\x80\x05 \x01(\v2\x12.varve.v1.UsedKeysH\x00R\busedKeys\x124\n" +
+	"\acontact\x18\xc3\x01 \x01(\v2\x17.varve.v1.ImportContactH\x00R\acontact\x12.\n" +
+	"\x05round\x18\xc4\x01 \x01(\v2\x15.varve.v1.ImportRoundH\x00R\x05round\x12A\n" +
+	"\rdrop_branches\x18\xc5\x01 \x01(\v2\x19.varve.v1.ImportBranchIdsH\x00R\fdropBranches\x12&\n" +
+	"\rask_promotion\x18\xc6\x01 \x01(\x06H\x00R\faskPromotion\x124\n" +
+	"\tpromotion\x18\xc7\x01 \x01(\v2\x13.varve.v1.PromotionH\x00R\tpromotion\x12*\n" +
 	"\x04kept\x18x \x01(\v2\x14.varve.v1.ImportKeptH\x00R\x04keptB\x06\n" +
 	"\x04step\"C\n" +
 	"\x0eImportVersions\x121\n" +
 	"\bversions\x18\x01 \x03(\v2\x15.varve.v1.FeedVersionR\bversions\"<\n" +
 	"\vImportBegin\x12-\n" +
-	"\x06branch\x18\x01 \x01(\v2\x15.varve.v1.TransactionR\x06branch\"\x98\x01\n" +
+	"\x06branch\x18\x01 \x01(\v2\x15.varve.v1.TransactionR\x06branch\"\xae\x01\n" +
 	"\n" +
 	"ImportPart\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\tR\vtransaction\x12\x1b\n" +
 	"\tbranch_id\x18\x02 \x01(\x04R\bbranchId\x12)\n" +
 	"\x04part\x18\x03 \x01(\v2\x15.varve.v1.FeedVersionR\x04part\x12 \n" +
 	"\vbranch_sums\x18\xdb\x04 \x01(\fR\n" +
-	"branchSums\"W\n" +
+	"branchSums\x12\x14\n" +
+	"\x05as_of\x18\xc3\x01 \x01(\x04R\x04asOf\"W\n" +
 	"\n" +
 	"ImportLost\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\tR\vtransaction\x12'\n" +
@@ -12205,13 +13255,15 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\tsnapshots\x18\x01 \x03(\v2\x12.varve.v1.SnapshotR\tsnapshots\"4\n" +
 	"\n" +
 	"ImportKept\x12&\n" +
-	"\x06listed\x18\x01 \x03(\v2\x0e.varve.v1.KeptR\x06listed\"\x8c\x01\n" +
+	"\x06listed\x18\x01 \x03(\v2\x0e.varve.v1.KeptR\x06listed\"\xc4\x01\n" +
 	"\fImportFinish\x12\x12\n" +
 	"\x04head\x18\x01 \x01(\x04R\x04head\x12\x1d\n" +
 	"\n" +
 	"branch_ids\x18\x02 \x03(\x04R\tbranchIds\x12.\n" +
 	"\bsettings\x18\x03 \x01(\v2\x12.varve.v1.SettingsR\bsettings\x12\x19\n" +
-	"\awitness\x18\xd8\x04 \x01(\tR\awitness\"\x13\n" +
+	"\awitness\x18\xd8\x04 \x01(\tR\awitness\x12\x1d\n" +
+	"\tpromotion\x18\xc3\x01 \x01(\x06R\tpromotion\x12\x17\n" +
+	"\x06forced\x18\xc4\x01 \x01(\bR\x06forced\"\x13\n" +
 	"\x11GetUpgradeRequest\"\x16\n" +
 	"\x14FinishUpgradeRequest\"\xfe\x01\n" +
 	"\aUpgrade\x12\x14\n" +
@@ -12237,7 +13289,7 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\x04NONE\x10\x00\x12\b\n" +
 	"\x04READ\x10\x01\x12\t\n" +
 	"\x05WRITE\x10\x02\x12\t\n" +
-	"\x05ADMIN\x10\x032\x9b\x1b\n" +
+	"\x05ADMIN\x10\x032\xd5\x1b\n" +
 	"\x05Varve\x125\n" +
 	"\x04Init\x12\x15.varve.v1.InitRequest\x1a\x16.varve.v1.InitResponse\x12;\n" +
 	"\x06Status\x12\x17.varve.v1.StatusRequest\x1a\x18.varve.v1.StatusResponse\x12D\n" +
@@ -12276,7 +13328,8 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\x04Stat\x12\x15.varve.v1.StatRequest\x1a\x16.varve.v1.StatResponse\x125\n" +
 	"\x04List\x12\x15.varve.v1.ListRequest\x1a\x16.varve.v1.ListResponse\x12D\n" +
 	"\tReadFiles\x12\x1a.varve.v1.ReadFilesRequest\x1a\x1b.varve.v1.ReadFilesResponse\x122\n" +
-	"\x03Log\x12\x14.varve.v1.LogRequest\x1a\x15.varve.v1.LogResponse\x125\n" +
+	"\x03Log\x12\x14.varve.v1.LogRequest\x1a\x15.varve.v1.LogResponse\x128\n" +
+	"\x05Watch\x12\x16.varve.v1.WatchRequest\x1a\x17.varve.v1.WatchResponse\x125\n" +
 	"\x04Diff\x12\x15.varve.v1.DiffRequest\x1a\x16.varve.v1.DiffResponse\x12S\n" +
 	"\x0eMeasureHistory\x12\x1f.varve.v1.MeasureHistoryRequest\x1a .varve.v1.MeasureHistoryResponse\x12G\n" +
 	"\n" +
@@ -12308,7 +13361,7 @@ func file_varvepb_varve_proto_rawDescGZIP() []byte {
 }
 
 var file_varvepb_varve_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_varvepb_varve_proto_msgTypes = make([]protoimpl.MessageInfo, 154)
+var file_varvepb_varve_proto_msgTypes = make([]protoimpl.MessageInfo, 164)
 var file_varvepb_varve_proto_goTypes = []any{
 	(Right)(0),                        // 0: varve.v1.Right
 	(EndedBranch_Role)(0),             // 1: varve.v1.EndedBranch.Role
@@ -12348,131 +13401,141 @@ var file_varvepb_varve_proto_goTypes = []any{
 	(*StatusRequest)(nil),             // 35: varve.v1.StatusRequest
 	(*StatusResponse)(nil),            // 36: varve.v1.StatusResponse
 	(*Balance)(nil),                   // 37: varve.v1.Balance
-	(*Zone)(nil),                      // 38: varve.v1.Zone
-	(*Margin)(nil),                    // 39: varve.v1.Margin
-	(*RepairProgress)(nil),            // 40: varve.v1.RepairProgress
-	(*Backlog)(nil),                   // 41: varve.v1.Backlog
-	(*HotNamespace)(nil),              // 42: varve.v1.HotNamespace
-	(*OpenTransactions)(nil),          // 43: varve.v1.OpenTransactions
-	(*Forecast)(nil),                  // 44: varve.v1.Forecast
-	(*Growth)(nil),                    // 45: varve.v1.Growth
-	(*Home)(nil),                      // 46: varve.v1.Home
-	(*Problem)(nil),                   // 47: varve.v1.Problem
-	(*Node)(nil),                      // 48: varve.v1.Node
-	(*ListNodesRequest)(nil),          // 49: varve.v1.ListNodesRequest
-	(*ListNodesResponse)(nil),         // 50: varve.v1.ListNodesResponse
-	(*DrainNodeRequest)(nil),          // 51: varve.v1.DrainNodeRequest
-	(*GetDrainRequest)(nil),           // 52: varve.v1.GetDrainRequest
-	(*Drain)(nil),                     // 53: varve.v1.Drain
-	(*RemoveNodeRequest)(nil),         // 54: varve.v1.RemoveNodeRequest
-	(*NodeToRemove)(nil),              // 55: varve.v1.NodeToRemove
-	(*RemoveNodeResponse)(nil),        // 56: varve.v1.RemoveNodeResponse
-	(*Recovery)(nil),                  // 57: varve.v1.Recovery
-	(*RecoverNamespaceRequest)(nil),   // 58: varve.v1.RecoverNamespaceRequest
-	(*RecoverNamespaceResponse)(nil),  // 59: varve.v1.RecoverNamespaceResponse
-	(*RecoverRootRequest)(nil),        // 60: varve.v1.RecoverRootRequest
-	(*RecoverRootResponse)(nil),       // 61: varve.v1.RecoverRootResponse
-	(*OkToStopRequest)(nil),           // 62: varve.v1.OkToStopRequest
-	(*OkToStopResponse)(nil),          // 63: varve.v1.OkToStopResponse
-	(*MaintainNodesRequest)(nil),      // 64: varve.v1.MaintainNodesRequest
-	(*MaintainNodesResponse)(nil),     // 65: varve.v1.MaintainNodesResponse
-	(*Scheme)(nil),                    // 66: varve.v1.Scheme
-	(*Settings)(nil),                  // 67: varve.v1.Settings
-	(*Namespace)(nil),                 // 68: varve.v1.Namespace
-	(*CreateNamespaceRequest)(nil),    // 69: varve.v1.CreateNamespaceRequest
-	(*GetNamespaceRequest)(nil),       // 70: varve.v1.GetNamespaceRequest
-	(*ListNamespacesRequest)(nil),     // 71: varve.v1.ListNamespacesRequest
-	(*ListNamespacesResponse)(nil),    // 72: varve.v1.ListNamespacesResponse
-	(*UpdateNamespaceRequest)(nil),    // 73: varve.v1.UpdateNamespaceRequest
-	(*DeleteNamespaceRequest)(nil),    // 74: varve.v1.DeleteNamespaceRequest
-	(*DeleteNamespaceResponse)(nil),   // 75: varve.v1.DeleteNamespaceResponse
-	(*Change)(nil),                    // 76: varve.v1.Change
-	(*Seen)(nil),                      // 77: varve.v1.Seen
-	(*Put)(nil),                       // 78: varve.v1.Put
-	(*Delete)(nil),                    // 79: varve.v1.Delete
-	(*Copy)(nil),                      // 80: varve.v1.Copy
-	(*Restore)(nil),                   // 81: varve.v1.Restore
-	(*CommitOptions)(nil),             // 82: varve.v1.CommitOptions
-	(*CommitRequest)(nil),             // 83: varve.v1.CommitRequest
-	(*PublishPart)(nil),               // 84: varve.v1.PublishPart
-	(*SettleRequest)(nil),             // 85: varve.v1.SettleRequest
-	(*StatRequest)(nil),               // 86: varve.v1.StatRequest
-	(*StatResponse)(nil),              // 87: varve.v1.StatResponse
-	(*File)(nil),                      // 88: varve.v1.File
-	(*Block)(nil),                     // 89: varve.v1.Block
-	(*ListRequest)(nil),               // 90: varve.v1.ListRequest
-	(*ListResponse)(nil),              // 91: varve.v1.ListResponse
-	(*ReadFilesRequest)(nil),          // 92: varve.v1.ReadFilesRequest
-	(*ReadFilesResponse)(nil),         // 93: varve.v1.ReadFilesResponse
-	(*Content)(nil),                   // 94: varve.v1.Content
-	(*CreateSnapshotRequest)(nil),     // 95: varve.v1.CreateSnapshotRequest
-	(*DeleteSnapshotRequest)(nil),     // 96: varve.v1.DeleteSnapshotRequest
-	(*ListSnapshotsRequest)(nil),      // 97: varve.v1.ListSnapshotsRequest
-	(*ListSnapshotsResponse)(nil),     // 98: varve.v1.ListSnapshotsResponse
-	(*Snapshot)(nil),                  // 99: varve.v1.Snapshot
-	(*LogRequest)(nil),                // 100: varve.v1.LogRequest
-	(*LogResponse)(nil),               // 101: varve.v1.LogResponse
-	(*LogEntry)(nil),                  // 102: varve.v1.LogEntry
-	(*Kept)(nil),                      // 103: varve.v1.Kept
-	(*MeasureHistoryRequest)(nil),     // 104: varve.v1.MeasureHistoryRequest
-	(*MeasureHistoryResponse)(nil),    // 105: varve.v1.MeasureHistoryResponse
-	(*FolderHistory)(nil),             // 106: varve.v1.FolderHistory
-	(*SnapshotHistory)(nil),           // 107: varve.v1.SnapshotHistory
-	(*DiffRequest)(nil),               // 108: varve.v1.DiffRequest
-	(*DiffResponse)(nil),              // 109: varve.v1.DiffResponse
-	(*Contested)(nil),                 // 110: varve.v1.Contested
-	(*Difference)(nil),                // 111: varve.v1.Difference
-	(*FindBlocksRequest)(nil),         // 112: varve.v1.FindBlocksRequest
-	(*FindBlocksResponse)(nil),        // 113: varve.v1.FindBlocksResponse
-	(*BeginTransactionRequest)(nil),   // 114: varve.v1.BeginTransactionRequest
-	(*CommitTransactionRequest)(nil),  // 115: varve.v1.CommitTransactionRequest
-	(*TransactionRequest)(nil),        // 116: varve.v1.TransactionRequest
-	(*AbortTransactionResponse)(nil),  // 117: varve.v1.AbortTransactionResponse
-	(*ListTransactionsRequest)(nil),   // 118: varve.v1.ListTransactionsRequest
-	(*ListTransactionsResponse)(nil),  // 119: varve.v1.ListTransactionsResponse
-	(*Transaction)(nil),               // 120: varve.v1.Transaction
-	(*AuditRequest)(nil),              // 121: varve.v1.AuditRequest
-	(*AuditResponse)(nil),             // 122: varve.v1.AuditResponse
-	(*FeedRequest)(nil),               // 123: varve.v1.FeedRequest
-	(*FeedResponse)(nil),              // 124: varve.v1.FeedResponse
-	(*FeedKeysRequest)(nil),           // 125: varve.v1.FeedKeysRequest
-	(*UsedKeys)(nil),                  // 126: varve.v1.UsedKeys
-	(*UsedKey)(nil),                   // 127: varve.v1.UsedKey
-	(*KeysPlace)(nil),                 // 128: varve.v1.KeysPlace
-	(*EndedBranches)(nil),             // 129: varve.v1.EndedBranches
-	(*EndedBranch)(nil),               // 130: varve.v1.EndedBranch
-	(*Deletions)(nil),                 // 131: varve.v1.Deletions
-	(*Deletion)(nil),                  // 132: varve.v1.Deletion
-	(*FeedVersion)(nil),               // 133: varve.v1.FeedVersion
-	(*FeedChange)(nil),                // 134: varve.v1.FeedChange
-	(*MergeRules)(nil),                // 135: varve.v1.MergeRules
-	(*Mirror)(nil),                    // 136: varve.v1.Mirror
-	(*StagedVersion)(nil),             // 137: varve.v1.StagedVersion
-	(*ImportRequest)(nil),             // 138: varve.v1.ImportRequest
-	(*ImportVersions)(nil),            // 139: varve.v1.ImportVersions
-	(*ImportBegin)(nil),               // 140: varve.v1.ImportBegin
-	(*ImportPart)(nil),                // 141: varve.v1.ImportPart
-	(*ImportLost)(nil),                // 142: varve.v1.ImportLost
-	(*ImportSnapshots)(nil),           // 143: varve.v1.ImportSnapshots
-	(*ImportKept)(nil),                // 144: varve.v1.ImportKept
-	(*ImportFinish)(nil),              // 145: varve.v1.ImportFinish
-	(*GetUpgradeRequest)(nil),         // 146: varve.v1.GetUpgradeRequest
-	(*FinishUpgradeRequest)(nil),      // 147: varve.v1.FinishUpgradeRequest
-	(*Upgrade)(nil),                   // 148: varve.v1.Upgrade
-	(*LeftBehind)(nil),                // 149: varve.v1.LeftBehind
-	(*NodeBuild)(nil),                 // 150: varve.v1.NodeBuild
-	nil,                               // 151: varve.v1.StatusResponse.BuildsEntry
-	nil,                               // 152: varve.v1.StatusResponse.RefusalsPerSecondEntry
-	nil,                               // 153: varve.v1.Put.MetadataEntry
-	nil,                               // 154: varve.v1.Put.S3HeadersEntry
-	nil,                               // 155: varve.v1.File.MetadataEntry
-	nil,                               // 156: varve.v1.File.S3HeadersEntry
+	(*MirrorLag)(nil),                 // 38: varve.v1.MirrorLag
+	(*Zone)(nil),                      // 39: varve.v1.Zone
+	(*Margin)(nil),                    // 40: varve.v1.Margin
+	(*RepairProgress)(nil),            // 41: varve.v1.RepairProgress
+	(*Backlog)(nil),                   // 42: varve.v1.Backlog
+	(*HotNamespace)(nil),              // 43: varve.v1.HotNamespace
+	(*OpenTransactions)(nil),          // 44: varve.v1.OpenTransactions
+	(*Forecast)(nil),                  // 45: varve.v1.Forecast
+	(*Growth)(nil),                    // 46: varve.v1.Growth
+	(*Home)(nil),                      // 47: varve.v1.Home
+	(*Problem)(nil),                   // 48: varve.v1.Problem
+	(*Node)(nil),                      // 49: varve.v1.Node
+	(*ListNodesRequest)(nil),          // 50: varve.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),         // 51: varve.v1.ListNodesResponse
+	(*DrainNodeRequest)(nil),          // 52: varve.v1.DrainNodeRequest
+	(*GetDrainRequest)(nil),           // 53: varve.v1.GetDrainRequest
+	(*Drain)(nil),                     // 54: varve.v1.Drain
+	(*RemoveNodeRequest)(nil),         // 55: varve.v1.RemoveNodeRequest
+	(*NodeToRemove)(nil),              // 56: varve.v1.NodeToRemove
+	(*RemoveNodeResponse)(nil),        // 57: varve.v1.RemoveNodeResponse
+	(*Recovery)(nil),                  // 58: varve.v1.Recovery
+	(*RecoverNamespaceRequest)(nil),   // 59: varve.v1.RecoverNamespaceRequest
+	(*RecoverNamespaceResponse)(nil),  // 60: varve.v1.RecoverNamespaceResponse
+	(*RecoverRootRequest)(nil),        // 61: varve.v1.RecoverRootRequest
+	(*RecoverRootResponse)(nil),       // 62: varve.v1.RecoverRootResponse
+	(*OkToStopRequest)(nil),           // 63: varve.v1.OkToStopRequest
+	(*OkToStopResponse)(nil),          // 64: varve.v1.OkToStopResponse
+	(*MaintainNodesRequest)(nil),      // 65: varve.v1.MaintainNodesRequest
+	(*MaintainNodesResponse)(nil),     // 66: varve.v1.MaintainNodesResponse
+	(*Scheme)(nil),                    // 67: varve.v1.Scheme
+	(*Settings)(nil),                  // 68: varve.v1.Settings
+	(*Namespace)(nil),                 // 69: varve.v1.Namespace
+	(*CreateNamespaceRequest)(nil),    // 70: varve.v1.CreateNamespaceRequest
+	(*GetNamespaceRequest)(nil),       // 71: varve.v1.GetNamespaceRequest
+	(*ListNamespacesRequest)(nil),     // 72: varve.v1.ListNamespacesRequest
+	(*ListNamespacesResponse)(nil),    // 73: varve.v1.ListNamespacesResponse
+	(*UpdateNamespaceRequest)(nil),    // 74: varve.v1.UpdateNamespaceRequest
+	(*DeleteNamespaceRequest)(nil),    // 75: varve.v1.DeleteNamespaceRequest
+	(*DeleteNamespaceResponse)(nil),   // 76: varve.v1.DeleteNamespaceResponse
+	(*Change)(nil),                    // 77: varve.v1.Change
+	(*Seen)(nil),                      // 78: varve.v1.Seen
+	(*Put)(nil),                       // 79: varve.v1.Put
+	(*Delete)(nil),                    // 80: varve.v1.Delete
+	(*Copy)(nil),                      // 81: varve.v1.Copy
+	(*Restore)(nil),                   // 82: varve.v1.Restore
+	(*CommitOptions)(nil),             // 83: varve.v1.CommitOptions
+	(*CommitRequest)(nil),             // 84: varve.v1.CommitRequest
+	(*PublishPart)(nil),               // 85: varve.v1.PublishPart
+	(*SettleRequest)(nil),             // 86: varve.v1.SettleRequest
+	(*StatRequest)(nil),               // 87: varve.v1.StatRequest
+	(*StatResponse)(nil),              // 88: varve.v1.StatResponse
+	(*File)(nil),                      // 89: varve.v1.File
+	(*Block)(nil),                     // 90: varve.v1.Block
+	(*ListRequest)(nil),               // 91: varve.v1.ListRequest
+	(*ListResponse)(nil),              // 92: varve.v1.ListResponse
+	(*ReadFilesRequest)(nil),          // 93: varve.v1.ReadFilesRequest
+	(*ReadFilesResponse)(nil),         // 94: varve.v1.ReadFilesResponse
+	(*Content)(nil),                   // 95: varve.v1.Content
+	(*CreateSnapshotRequest)(nil),     // 96: varve.v1.CreateSnapshotRequest
+	(*DeleteSnapshotRequest)(nil),     // 97: varve.v1.DeleteSnapshotRequest
+	(*ListSnapshotsRequest)(nil),      // 98: varve.v1.ListSnapshotsRequest
+	(*ListSnapshotsResponse)(nil),     // 99: varve.v1.ListSnapshotsResponse
+	(*Snapshot)(nil),                  // 100: varve.v1.Snapshot
+	(*LogRequest)(nil),                // 101: varve.v1.LogRequest
+	(*LogResponse)(nil),               // 102: varve.v1.LogResponse
+	(*LogEntry)(nil),                  // 103: varve.v1.LogEntry
+	(*Kept)(nil),                      // 104: varve.v1.Kept
+	(*MeasureHistoryRequest)(nil),     // 105: varve.v1.MeasureHistoryRequest
+	(*MeasureHistoryResponse)(nil),    // 106: varve.v1.MeasureHistoryResponse
+	(*FolderHistory)(nil),             // 107: varve.v1.FolderHistory
+	(*SnapshotHistory)(nil),           // 108: varve.v1.SnapshotHistory
+	(*WatchRequest)(nil),              // 109: varve.v1.WatchRequest
+	(*WatchResponse)(nil),             // 110: varve.v1.WatchResponse
+	(*WatchedVersion)(nil),            // 111: varve.v1.WatchedVersion
+	(*DiffRequest)(nil),               // 112: varve.v1.DiffRequest
+	(*DiffResponse)(nil),              // 113: varve.v1.DiffResponse
+	(*Contested)(nil),                 // 114: varve.v1.Contested
+	(*Difference)(nil),                // 115: varve.v1.Difference
+	(*FindBlocksRequest)(nil),         // 116: varve.v1.FindBlocksRequest
+	(*FindBlocksResponse)(nil),        // 117: varve.v1.FindBlocksResponse
+	(*BeginTransactionRequest)(nil),   // 118: varve.v1.BeginTransactionRequest
+	(*CommitTransactionRequest)(nil),  // 119: varve.v1.CommitTransactionRequest
+	(*TransactionRequest)(nil),        // 120: varve.v1.TransactionRequest
+	(*AbortTransactionResponse)(nil),  // 121: varve.v1.AbortTransactionResponse
+	(*ListTransactionsRequest)(nil),   // 122: varve.v1.ListTransactionsRequest
+	(*ListTransactionsResponse)(nil),  // 123: varve.v1.ListTransactionsResponse
+	(*Transaction)(nil),               // 124: varve.v1.Transaction
+	(*AuditRequest)(nil),              // 125: varve.v1.AuditRequest
+	(*AuditResponse)(nil),             // 126: varve.v1.AuditResponse
+	(*FeedRequest)(nil),               // 127: varve.v1.FeedRequest
+	(*FeedResponse)(nil),              // 128: varve.v1.FeedResponse
+	(*FeedPosition)(nil),              // 129: varve.v1.FeedPosition
+	(*FeedKeysRequest)(nil),           // 130: varve.v1.FeedKeysRequest
+	(*UsedKeys)(nil),                  // 131: varve.v1.UsedKeys
+	(*UsedKey)(nil),                   // 132: varve.v1.UsedKey
+	(*KeysPlace)(nil),                 // 133: varve.v1.KeysPlace
+	(*EndedBranches)(nil),             // 134: varve.v1.EndedBranches
+	(*EndedBranch)(nil),               // 135: varve.v1.EndedBranch
+	(*Deletions)(nil),                 // 136: varve.v1.Deletions
+	(*Deletion)(nil),                  // 137: varve.v1.Deletion
+	(*FeedVersion)(nil),               // 138: varve.v1.FeedVersion
+	(*FeedChange)(nil),                // 139: varve.v1.FeedChange
+	(*MergeRules)(nil),                // 140: varve.v1.MergeRules
+	(*Mirror)(nil),                    // 141: varve.v1.Mirror
+	(*Following)(nil),                 // 142: varve.v1.Following
+	(*ImportContact)(nil),             // 143: varve.v1.ImportContact
+	(*ImportRound)(nil),               // 144: varve.v1.ImportRound
+	(*Promotion)(nil),                 // 145: varve.v1.Promotion
+	(*ImportBranchIds)(nil),           // 146: varve.v1.ImportBranchIds
+	(*StagedVersion)(nil),             // 147: varve.v1.StagedVersion
+	(*ImportRequest)(nil),             // 148: varve.v1.ImportRequest
+	(*ImportVersions)(nil),            // 149: varve.v1.ImportVersions
+	(*ImportBegin)(nil),               // 150: varve.v1.ImportBegin
+	(*ImportPart)(nil),                // 151: varve.v1.ImportPart
+	(*ImportLost)(nil),                // 152: varve.v1.ImportLost
+	(*ImportSnapshots)(nil),           // 153: varve.v1.ImportSnapshots
+	(*ImportKept)(nil),                // 154: varve.v1.ImportKept
+	(*ImportFinish)(nil),              // 155: varve.v1.ImportFinish
+	(*GetUpgradeRequest)(nil),         // 156: varve.v1.GetUpgradeRequest
+	(*FinishUpgradeRequest)(nil),      // 157: varve.v1.FinishUpgradeRequest
+	(*Upgrade)(nil),                   // 158: varve.v1.Upgrade
+	(*LeftBehind)(nil),                // 159: varve.v1.LeftBehind
+	(*NodeBuild)(nil),                 // 160: varve.v1.NodeBuild
+	nil,                               // 161: varve.v1.StatusResponse.BuildsEntry
+	nil,                               // 162: varve.v1.StatusResponse.RefusalsPerSecondEntry
+	nil,                               // 163: varve.v1.Put.MetadataEntry
+	nil,                               // 164: varve.v1.Put.S3HeadersEntry
+	nil,                               // 165: varve.v1.File.MetadataEntry
+	nil,                               // 166: varve.v1.File.S3HeadersEntry
 }
 var file_varvepb_varve_proto_depIdxs = []int32{
 	4,   // 0: varve.v1.Failure.error:type_name -> varve.v1.Error
 	5,   // 1: varve.v1.Error.paths:type_name -> varve.v1.PathVersion
 	12,  // 2: varve.v1.ListLostResponse.files:type_name -> varve.v1.LostFile
-	89,  // 3: varve.v1.LostFile.blocks:type_name -> varve.v1.Block
+	90,  // 3: varve.v1.LostFile.blocks:type_name -> varve.v1.Block
 	0,   // 4: varve.v1.Grant.right:type_name -> varve.v1.Right
 	13,  // 5: varve.v1.Key.grants:type_name -> varve.v1.Grant
 	13,  // 6: varve.v1.CreateKeyRequest.grants:type_name -> varve.v1.Grant
@@ -12481,217 +13544,235 @@ var file_varvepb_varve_proto_depIdxs = []int32{
 	28,  // 9: varve.v1.Publication.credits:type_name -> varve.v1.Credits
 	28,  // 10: varve.v1.PublishSnapshotRequest.credits:type_name -> varve.v1.Credits
 	29,  // 11: varve.v1.ListPublicationsResponse.publications:type_name -> varve.v1.Publication
-	47,  // 12: varve.v1.StatusResponse.problems:type_name -> varve.v1.Problem
-	48,  // 13: varve.v1.StatusResponse.nodes:type_name -> varve.v1.Node
-	46,  // 14: varve.v1.StatusResponse.homes:type_name -> varve.v1.Home
-	38,  // 15: varve.v1.StatusResponse.zones:type_name -> varve.v1.Zone
-	151, // 16: varve.v1.StatusResponse.builds:type_name -> varve.v1.StatusResponse.BuildsEntry
-	39,  // 17: varve.v1.StatusResponse.weakest_pack:type_name -> varve.v1.Margin
-	39,  // 18: varve.v1.StatusResponse.weakest_group:type_name -> varve.v1.Margin
-	40,  // 19: varve.v1.StatusResponse.repair:type_name -> varve.v1.RepairProgress
-	41,  // 20: varve.v1.StatusResponse.backlog:type_name -> varve.v1.Backlog
-	42,  // 21: varve.v1.StatusResponse.hot:type_name -> varve.v1.HotNamespace
-	152, // 22: varve.v1.StatusResponse.refusals_per_second:type_name -> varve.v1.StatusResponse.RefusalsPerSecondEntry
-	43,  // 23: varve.v1.StatusResponse.open_transactions:type_name -> varve.v1.OpenTransactions
-	37,  // 24: varve.v1.StatusResponse.balance:type_name -> varve.v1.Balance
-	44,  // 25: varve.v1.StatusResponse.meta_forecast:type_name -> varve.v1.Forecast
-	44,  // 26: varve.v1.StatusResponse.store_forecast:type_name -> varve.v1.Forecast
-	45,  // 27: varve.v1.StatusResponse.growing:type_name -> varve.v1.Growth
-	48,  // 28: varve.v1.ListNodesResponse.nodes:type_name -> varve.v1.Node
-	55,  // 29: varve.v1.RemoveNodeRequest.nodes:type_name -> varve.v1.NodeToRemove
-	57,  // 30: varve.v1.RecoverNamespaceResponse.recovery:type_name -> varve.v1.Recovery
-	66,  // 31: varve.v1.Settings.copies:type_name -> varve.v1.Scheme
-	66,  // 32: varve.v1.Settings.stripe:type_name -> varve.v1.Scheme
-	67,  // 33: varve.v1.Namespace.settings:type_name -> varve.v1.Settings
-	57,  // 34: varve.v1.Namespace.recoveries:type_name -> varve.v1.Recovery
-	136, // 35: varve.v1.Namespace.mirror:type_name -> varve.v1.Mirror
-	67,  // 36: varve.v1.CreateNamespaceRequest.settings:type_name -> varve.v1.Settings
-	68,  // 37: varve.v1.ListNamespacesResponse.namespaces:type_name -> varve.v1.Namespace
-	67,  // 38: varve.v1.UpdateNamespaceRequest.settings:type_name -> varve.v1.Settings
-	6,   // 39: varve.v1.UpdateNamespaceRequest.request_id:type_name -> varve.v1.RequestId
-	67,  // 40: varve.v1.UpdateNamespaceRequest.if_retention:type_name -> varve.v1.Settings
-	78,  // 41: varve.v1.Change.put:type_name -> varve.v1.Put
-	79,  // 42: varve.v1.Change.delete:type_name -> varve.v1.Delete
-	80,  // 43: varve.v1.Change.copy:type_name -> varve.v1.Copy
-	81,  // 44: varve.v1.Change.restore:type_name -> varve.v1.Restore
-	77,  // 45: varve.v1.Change.if_seen:type_name -> varve.v1.Seen
-	153, // 46: varve.v1.Put.metadata:type_name -> varve.v1.Put.MetadataEntry
-	154, // 47: varve.v1.Put.s3_headers:type_name -> varve.v1.Put.S3HeadersEntry
-	6,   // 48: varve.v1.CommitOptions.request_id:type_name -> varve.v1.RequestId
-	76,  // 49: varve.v1.CommitRequest.changes:type_name -> varve.v1.Change
-	82,  // 50: varve.v1.CommitRequest.options:type_name -> varve.v1.CommitOptions
-	76,  // 51: varve.v1.PublishPart.change:type_name -> varve.v1.Change
-	82,  // 52: varve.v1.PublishPart.commit:type_name -> varve.v1.CommitOptions
-	89,  // 53: varve.v1.PublishPart.known:type_name -> varve.v1.Block
-	6,   // 54: varve.v1.SettleRequest.request_id:type_name -> varve.v1.RequestId
-	88,  // 55: varve.v1.StatResponse.file:type_name -> varve.v1.File
-	89,  // 56: varve.v1.StatResponse.blocks:type_name -> varve.v1.Block
-	155, // 57: varve.v1.File.metadata:type_name -> varve.v1.File.MetadataEntry
-	89,  // 58: varve.v1.File.blocks:type_name -> varve.v1.Block
-	156, // 59: varve.v1.File.s3_headers:type_name -> varve.v1.File.S3HeadersEntry
-	88,  // 60: varve.v1.ListResponse.files:type_name -> varve.v1.File
-	94,  // 61: varve.v1.ReadFilesResponse.contents:type_name -> varve.v1.Content
-	88,  // 62: varve.v1.Content.file:type_name -> varve.v1.File
-	4,   // 63: varve.v1.Content.error:type_name -> varve.v1.Error
-	6,   // 64: varve.v1.CreateSnapshotRequest.request_id:type_name -> varve.v1.RequestId
-	6,   // 65: varve.v1.DeleteSnapshotRequest.request_id:type_name -> varve.v1.RequestId
-	99,  // 66: varve.v1.ListSnapshotsResponse.snapshots:type_name -> varve.v1.Snapshot
-	102, // 67: varve.v1.LogResponse.entries:type_name -> varve.v1.LogEntry
-	103, // 68: varve.v1.LogEntry.kept:type_name -> varve.v1.Kept
-	106, // 69: varve.v1.MeasureHistoryResponse.folders:type_name -> varve.v1.FolderHistory
-	107, // 70: varve.v1.MeasureHistoryResponse.snapshots:type_name -> varve.v1.SnapshotHistory
-	111, // 71: varve.v1.DiffResponse.differences:type_name -> varve.v1.Difference
-	110, // 72: varve.v1.DiffResponse.contested:type_name -> varve.v1.Contested
-	89,  // 73: varve.v1.FindBlocksRequest.blocks:type_name -> varve.v1.Block
-	6,   // 74: varve.v1.BeginTransactionRequest.request_id:type_name -> varve.v1.RequestId
-	82,  // 75: varve.v1.CommitTransactionRequest.options:type_name -> varve.v1.CommitOptions
-	6,   // 76: varve.v1.TransactionRequest.request_id:type_name -> varve.v1.RequestId
-	120, // 77: varve.v1.ListTransactionsResponse.transactions:type_name -> varve.v1.Transaction
-	129, // 78: varve.v1.ListTransactionsResponse.ended:type_name -> varve.v1.EndedBranches
-	133, // 79: varve.v1.FeedResponse.versions:type_name -> varve.v1.FeedVersion
-	131, // 80: varve.v1.FeedResponse.deletions:type_name -> varve.v1.Deletions
-	128, // 81: varve.v1.FeedKeysRequest.from:type_name -> varve.v1.KeysPlace
-	127, // 82: varve.v1.UsedKeys.listed:type_name -> varve.v1.UsedKey
-	128, // 83: varve.v1.UsedKeys.next:type_name -> varve.v1.KeysPlace
-	130, // 84: varve.v1.EndedBranches.listed:type_name -> varve.v1.EndedBranch
-	1,   // 85: varve.v1.EndedBranch.role:type_name -> varve.v1.EndedBranch.Role
-	132, // 86: varve.v1.Deletions.listed:type_name -> varve.v1.Deletion
-	2,   // 87: varve.v1.Deletion.scope:type_name -> varve.v1.Deletion.Scope
-	102, // 88: varve.v1.FeedVersion.entry:type_name -> varve.v1.LogEntry
-	134, // 89: varve.v1.FeedVersion.changes:type_name -> varve.v1.FeedChange
-	57,  // 90: varve.v1.FeedVersion.gaps:type_name -> varve.v1.Recovery
-	88,  // 91: varve.v1.FeedChange.file:type_name -> varve.v1.File
-	135, // 92: varve.v1.FeedChange.merge:type_name -> varve.v1.MergeRules
-	137, // 93: varve.v1.Mirror.staged:type_name -> varve.v1.StagedVersion
-	102, // 94: varve.v1.StagedVersion.entry:type_name -> varve.v1.LogEntry
-	57,  // 95: varve.v1.StagedVersion.gaps:type_name -> varve.v1.Recovery
-	6,   // 96: varve.v1.ImportRequest.request_id:type_name -> varve.v1.RequestId
-	139, // 97: varve.v1.ImportRequest.versions:type_name -> varve.v1.ImportVersions
-	140, // 98: varve.v1.ImportRequest.begin:type_name -> varve.v1.ImportBegin
-	141, // 99: varve.v1.ImportRequest.part:type_name -> varve.v1.ImportPart
-	143, // 100: varve.v1.ImportRequest.snapshots:type_name -> varve.v1.ImportSnapshots
-	145, // 101: varve.v1.ImportRequest.finish:type_name -> varve.v1.ImportFinish
-	131, // 102: varve.v1.ImportRequest.deletions:type_name -> varve.v1.Deletions
-	142, // 103: varve.v1.ImportRequest.lost:type_name -> varve.v1.ImportLost
-	129, // 104: varve.v1.ImportRequest.ended_branches:type_name -> varve.v1.EndedBranches
-	126, // 105: varve.v1.ImportRequest.used_keys:type_name -> varve.v1.UsedKeys
-	144, // 106: varve.v1.ImportRequest.kept:type_name -> varve.v1.ImportKept
-	133, // 107: varve.v1.ImportVersions.versions:type_name -> varve.v1.FeedVersion
-	120, // 108: varve.v1.ImportBegin.branch:type_name -> varve.v1.Transaction
-	133, // 109: varve.v1.ImportPart.part:type_name -> varve.v1.FeedVersion
-	89,  // 110: varve.v1.ImportLost.blocks:type_name -> varve.v1.Block
-	99,  // 111: varve.v1.ImportSnapshots.snapshots:type_name -> varve.v1.Snapshot
-	103, // 112: varve.v1.ImportKept.listed:type_name -> varve.v1.Kept
-	67,  // 113: varve.v1.ImportFinish.settings:type_name -> varve.v1.Settings
-	150, // 114: varve.v1.Upgrade.nodes:type_name -> varve.v1.NodeBuild
-	149, // 115: varve.v1.Upgrade.left:type_name -> varve.v1.LeftBehind
-	8,   // 116: varve.v1.Varve.Init:input_type -> varve.v1.InitRequest
-	35,  // 117: varve.v1.Varve.Status:input_type -> varve.v1.StatusRequest
-	49,  // 118: varve.v1.Varve.ListNodes:input_type -> varve.v1.ListNodesRequest
-	51,  // 119: varve.v1.Varve.DrainNode:input_type -> varve.v1.DrainNodeRequest
-	52,  // 120: varve.v1.Varve.GetDrain:input_type -> varve.v1.GetDrainRequest
-	54,  // 121: varve.v1.Varve.RemoveNode:input_type -> varve.v1.RemoveNodeRequest
-	62,  // 122: varve.v1.Varve.OkToStop:input_type -> varve.v1.OkToStopRequest
-	146, // 123: varve.v1.Varve.GetUpgrade:input_type -> varve.v1.GetUpgradeRequest
-	147, // 124: varve.v1.Varve.FinishUpgrade:input_type -> varve.v1.FinishUpgradeRequest
-	58,  // 125: varve.v1.Varve.RecoverNamespace:input_type -> varve.v1.RecoverNamespaceRequest
-	60,  // 126: varve.v1.Varve.RecoverRoot:input_type -> varve.v1.RecoverRootRequest
-	15,  // 127: varve.v1.Varve.CreateKey:input_type -> varve.v1.CreateKeyRequest
-	16,  // 128: varve.v1.Varve.UpdateKey:input_type -> varve.v1.UpdateKeyRequest
-	17,  // 129: varve.v1.Varve.RevokeKey:input_type -> varve.v1.RevokeKeyRequest
-	18,  // 130: varve.v1.Varve.ListKeys:input_type -> varve.v1.ListKeysRequest
-	20,  // 131: varve.v1.Varve.SetPublic:input_type -> varve.v1.SetPublicRequest
-	22,  // 132: varve.v1.Varve.RotateKey:input_type -> varve.v1.RotateKeyRequest
-	23,  // 133: varve.v1.Varve.RotateToken:input_type -> varve.v1.RotateTokenRequest
-	25,  // 134: varve.v1.Varve.CreateShare:input_type -> varve.v1.CreateShareRequest
-	26,  // 135: varve.v1.Varve.ListShares:input_type -> varve.v1.ListSharesRequest
-	27,  // 136: varve.v1.Varve.RevokeShare:input_type -> varve.v1.RevokeShareRequest
-	30,  // 137: varve.v1.Varve.PublishSnapshot:input_type -> varve.v1.PublishSnapshotRequest
-	31,  // 138: varve.v1.Varve.UnpublishSnapshot:input_type -> varve.v1.UnpublishSnapshotRequest
-	33,  // 139: varve.v1.Varve.ListPublications:input_type -> varve.v1.ListPublicationsRequest
-	69,  // 140: varve.v1.Varve.CreateNamespace:input_type -> varve.v1.CreateNamespaceRequest
-	70,  // 141: varve.v1.Varve.GetNamespace:input_type -> varve.v1.GetNamespaceRequest
-	71,  // 142: varve.v1.Varve.ListNamespaces:input_type -> varve.v1.ListNamespacesRequest
-	73,  // 143: varve.v1.Varve.UpdateNamespace:input_type -> varve.v1.UpdateNamespaceRequest
-	74,  // 144: varve.v1.Varve.DeleteNamespace:input_type -> varve.v1.DeleteNamespaceRequest
-	83,  // 145: varve.v1.Varve.Commit:input_type -> varve.v1.CommitRequest
-	85,  // 146: varve.v1.Varve.Settle:input_type -> varve.v1.SettleRequest
-	86,  // 147: varve.v1.Varve.Stat:input_type -> varve.v1.StatRequest
-	90,  // 148: varve.v1.Varve.List:input_type -> varve.v1.ListRequest
-	92,  // 149: varve.v1.Varve.ReadFiles:input_type -> varve.v1.ReadFilesRequest
-	100, // 150: varve.v1.Varve.Log:input_type -> varve.v1.LogRequest
-	108, // 151: varve.v1.Varve.Diff:input_type -> varve.v1.DiffRequest
-	104, // 152: varve.v1.Varve.MeasureHistory:input_type -> varve.v1.MeasureHistoryRequest
-	112, // 153: varve.v1.Varve.FindBlocks:input_type -> varve.v1.FindBlocksRequest
-	121, // 154: varve.v1.Varve.Audit:input_type -> varve.v1.AuditRequest
-	10,  // 155: varve.v1.Varve.ListLost:input_type -> varve.v1.ListLostRequest
-	114, // 156: varve.v1.Varve.BeginTransaction:input_type -> varve.v1.BeginTransactionRequest
-	115, // 157: varve.v1.Varve.CommitTransaction:input_type -> varve.v1.CommitTransactionRequest
-	116, // 158: varve.v1.Varve.AbortTransaction:input_type -> varve.v1.TransactionRequest
-	116, // 159: varve.v1.Varve.RenewTransaction:input_type -> varve.v1.TransactionRequest
-	118, // 160: varve.v1.Varve.ListTransactions:input_type -> varve.v1.ListTransactionsRequest
-	95,  // 161: varve.v1.Varve.CreateSnapshot:input_type -> varve.v1.CreateSnapshotRequest
-	96,  // 162: varve.v1.Varve.DeleteSnapshot:input_type -> varve.v1.DeleteSnapshotRequest
-	97,  // 163: varve.v1.Varve.ListSnapshots:input_type -> varve.v1.ListSnapshotsRequest
-	123, // 164: varve.v1.Varve.Feed:input_type -> varve.v1.FeedRequest
-	125, // 165: varve.v1.Varve.FeedKeys:input_type -> varve.v1.FeedKeysRequest
-	138, // 166: varve.v1.Varve.Import:input_type -> varve.v1.ImportRequest
-	9,   // 167: varve.v1.Varve.Init:output_type -> varve.v1.InitResponse
-	36,  // 168: varve.v1.Varve.Status:output_type -> varve.v1.StatusResponse
-	50,  // 169: varve.v1.Varve.ListNodes:output_type -> varve.v1.ListNodesResponse
-	48,  // 170: varve.v1.Varve.DrainNode:output_type -> varve.v1.Node
-	53,  // 171: varve.v1.Varve.GetDrain:output_type -> varve.v1.Drain
-	56,  // 172: varve.v1.Varve.RemoveNode:output_type -> varve.v1.RemoveNodeResponse
-	63,  // 173: varve.v1.Varve.OkToStop:output_type -> varve.v1.OkToStopResponse
-	148, // 174: varve.v1.Varve.GetUpgrade:output_type -> varve.v1.Upgrade
-	148, // 175: varve.v1.Varve.FinishUpgrade:output_type -> varve.v1.Upgrade
-	59,  // 176: varve.v1.Varve.RecoverNamespace:output_type -> varve.v1.RecoverNamespaceResponse
-	61,  // 177: varve.v1.Varve.RecoverRoot:output_type -> varve.v1.RecoverRootResponse
-	14,  // 178: varve.v1.Varve.CreateKey:output_type -> varve.v1.Key
-	14,  // 179: varve.v1.Varve.UpdateKey:output_type -> varve.v1.Key
-	14,  // 180: varve.v1.Varve.RevokeKey:output_type -> varve.v1.Key
-	19,  // 181: varve.v1.Varve.ListKeys:output_type -> varve.v1.ListKeysResponse
-	21,  // 182: varve.v1.Varve.SetPublic:output_type -> varve.v1.SetPublicResponse
-	14,  // 183: varve.v1.Varve.RotateKey:output_type -> varve.v1.Key
-	24,  // 184: varve.v1.Varve.RotateToken:output_type -> varve.v1.TokenRotation
-	14,  // 185: varve.v1.Varve.CreateShare:output_type -> varve.v1.Key
-	19,  // 186: varve.v1.Varve.ListShares:output_type -> varve.v1.ListKeysResponse
-	14,  // 187: varve.v1.Varve.RevokeShare:output_type -> varve.v1.Key
-	29,  // 188: varve.v1.Varve.PublishSnapshot:output_type -> varve.v1.Publication
-	32,  // 189: varve.v1.Varve.UnpublishSnapshot:output_type -> varve.v1.UnpublishSnapshotResponse
-	34,  // 190: varve.v1.Varve.ListPublications:output_type -> varve.v1.ListPublicationsResponse
-	68,  // 191: varve.v1.Varve.CreateNamespace:output_type -> varve.v1.Namespace
-	68,  // 192: varve.v1.Varve.GetNamespace:output_type -> varve.v1.Namespace
-	72,  // 193: varve.v1.Varve.ListNamespaces:output_type -> varve.v1.ListNamespacesResponse
-	68,  // 194: varve.v1.Varve.UpdateNamespace:output_type -> varve.v1.Namespace
-	75,  // 195: varve.v1.Varve.DeleteNamespace:output_type -> varve.v1.DeleteNamespaceResponse
-	7,   // 196: varve.v1.Varve.Commit:output_type -> varve.v1.Outcome
-	7,   // 197: varve.v1.Varve.Settle:output_type -> varve.v1.Outcome
-	87,  // 198: varve.v1.Varve.Stat:output_type -> varve.v1.StatResponse
-	91,  // 199: varve.v1.Varve.List:output_type -> varve.v1.ListResponse
-	93,  // 200: varve.v1.Varve.ReadFiles:output_type -> varve.v1.ReadFilesResponse
-	101, // 201: varve.v1.Varve.Log:output_type -> varve.v1.LogResponse
-	109, // 202: varve.v1.Varve.Diff:output_type -> varve.v1.DiffResponse
-	105, // 203: varve.v1.Varve.MeasureHistory:output_type -> varve.v1.MeasureHistoryResponse
-	113, // 204: varve.v1.Varve.FindBlocks:output_type -> varve.v1.FindBlocksResponse
-	122, // 205: varve.v1.Varve.Audit:output_type -> varve.v1.AuditResponse
-	11,  // 206: varve.v1.Varve.ListLost:output_type -> varve.v1.ListLostResponse
-	7,   // 207: varve.v1.Varve.BeginTransaction:output_type -> varve.v1.Outcome
-	7,   // 208: varve.v1.Varve.CommitTransaction:output_type -> varve.v1.Outcome
-	117, // 209: varve.v1.Varve.AbortTransaction:output_type -> varve.v1.AbortTransactionResponse
-	120, // 210: varve.v1.Varve.RenewTransaction:output_type -> varve.v1.Transaction
-	119, // 211: varve.v1.Varve.ListTransactions:output_type -> varve.v1.ListTransactionsResponse
-	7,   // 212: varve.v1.Varve.CreateSnapshot:output_type -> varve.v1.Outcome
-	7,   // 213: varve.v1.Varve.DeleteSnapshot:output_type -> varve.v1.Outcome
-	98,  // 214: varve.v1.Varve.ListSnapshots:output_type -> varve.v1.ListSnapshotsResponse
-	124, // 215: varve.v1.Varve.Feed:output_type -> varve.v1.FeedResponse
-	126, // 216: varve.v1.Varve.FeedKeys:output_type -> varve.v1.UsedKeys
-	7,   // 217: varve.v1.Varve.Import:output_type -> varve.v1.Outcome
-	167, // [167:218] is the sub-list for method output_type
-	116, // [116:167] is the sub-list for method input_type
-	116, // [116:116] is the sub-list for extension type_name
-	116, // [116:116] is the sub-list for extension extendee
-	0,   // [0:116] is the sub-list for field type_name
+	48,  // 12: varve.v1.StatusResponse.problems:type_name -> varve.v1.Problem
+	49,  // 13: varve.v1.StatusResponse.nodes:type_name -> varve.v1.Node
+	47,  // 14: varve.v1.StatusResponse.homes:type_name -> varve.v1.Home
+	39,  // 15: varve.v1.StatusResponse.zones:type_name -> varve.v1.Zone
+	161, // 16: varve.v1.StatusResponse.builds:type_name -> varve.v1.StatusResponse.BuildsEntry
+	40,  // 17: varve.v1.StatusResponse.weakest_pack:type_name -> varve.v1.Margin
+	40,  // 18: varve.v1.StatusResponse.weakest_group:type_name -> varve.v1.Margin
+	41,  // 19: varve.v1.StatusResponse.repair:type_name -> varve.v1.RepairProgress
+	42,  // 20: varve.v1.StatusResponse.backlog:type_name -> varve.v1.Backlog
+	43,  // 21: varve.v1.StatusResponse.hot:type_name -> varve.v1.HotNamespace
+	162, // 22: varve.v1.StatusResponse.refusals_per_second:type_name -> varve.v1.StatusResponse.RefusalsPerSecondEntry
+	38,  // 23: varve.v1.StatusResponse.mirrors:type_name -> varve.v1.MirrorLag
+	44,  // 24: varve.v1.StatusResponse.open_transactions:type_name -> varve.v1.OpenTransactions
+	37,  // 25: varve.v1.StatusResponse.balance:type_name -> varve.v1.Balance
+	45,  // 26: varve.v1.StatusResponse.meta_forecast:type_name -> varve.v1.Forecast
+	45,  // 27: varve.v1.StatusResponse.store_forecast:type_name -> varve.v1.Forecast
+	46,  // 28: varve.v1.StatusResponse.growing:type_name -> varve.v1.Growth
+	49,  // 29: varve.v1.ListNodesResponse.nodes:type_name -> varve.v1.Node
+	56,  // 30: varve.v1.RemoveNodeRequest.nodes:type_name -> varve.v1.NodeToRemove
+	58,  // 31: varve.v1.RecoverNamespaceResponse.recovery:type_name -> varve.v1.Recovery
+	67,  // 32: varve.v1.Settings.copies:type_name -> varve.v1.Scheme
+	67,  // 33: varve.v1.Settings.stripe:type_name -> varve.v1.Scheme
+	68,  // 34: varve.v1.Namespace.settings:type_name -> varve.v1.Settings
+	58,  // 35: varve.v1.Namespace.recoveries:type_name -> varve.v1.Recovery
+	141, // 36: varve.v1.Namespace.mirror:type_name -> varve.v1.Mirror
+	68,  // 37: varve.v1.CreateNamespaceRequest.settings:type_name -> varve.v1.Settings
+	69,  // 38: varve.v1.ListNamespacesResponse.namespaces:type_name -> varve.v1.Namespace
+	68,  // 39: varve.v1.UpdateNamespaceRequest.settings:type_name -> varve.v1.Settings
+	6,   // 40: varve.v1.UpdateNamespaceRequest.request_id:type_name -> varve.v1.RequestId
+	68,  // 41: varve.v1.UpdateNamespaceRequest.if_retention:type_name -> varve.v1.Settings
+	79,  // 42: varve.v1.Change.put:type_name -> varve.v1.Put
+	80,  // 43: varve.v1.Change.delete:type_name -> varve.v1.Delete
+	81,  // 44: varve.v1.Change.copy:type_name -> varve.v1.Copy
+	82,  // 45: varve.v1.Change.restore:type_name -> varve.v1.Restore
+	78,  // 46: varve.v1.Change.if_seen:type_name -> varve.v1.Seen
+	163, // 47: varve.v1.Put.metadata:type_name -> varve.v1.Put.MetadataEntry
+	164, // 48: varve.v1.Put.s3_headers:type_name -> varve.v1.Put.S3HeadersEntry
+	6,   // 49: varve.v1.CommitOptions.request_id:type_name -> varve.v1.RequestId
+	77,  // 50: varve.v1.CommitRequest.changes:type_name -> varve.v1.Change
+	83,  // 51: varve.v1.CommitRequest.options:type_name -> varve.v1.CommitOptions
+	77,  // 52: varve.v1.PublishPart.change:type_name -> varve.v1.Change
+	83,  // 53: varve.v1.PublishPart.commit:type_name -> varve.v1.CommitOptions
+	90,  // 54: varve.v1.PublishPart.known:type_name -> varve.v1.Block
+	6,   // 55: varve.v1.SettleRequest.request_id:type_name -> varve.v1.RequestId
+	89,  // 56: varve.v1.StatResponse.file:type_name -> varve.v1.File
+	90,  // 57: varve.v1.StatResponse.blocks:type_name -> varve.v1.Block
+	165, // 58: varve.v1.File.metadata:type_name -> varve.v1.File.MetadataEntry
+	90,  // 59: varve.v1.File.blocks:type_name -> varve.v1.Block
+	166, // 60: varve.v1.File.s3_headers:type_name -> varve.v1.File.S3HeadersEntry
+	89,  // 61: varve.v1.ListResponse.files:type_name -> varve.v1.File
+	95,  // 62: varve.v1.ReadFilesResponse.contents:type_name -> varve.v1.Content
+	89,  // 63: varve.v1.Content.file:type_name -> varve.v1.File
+	4,   // 64: varve.v1.Content.error:type_name -> varve.v1.Error
+	6,   // 65: varve.v1.CreateSnapshotRequest.request_id:type_name -> varve.v1.RequestId
+	6,   // 66: varve.v1.DeleteSnapshotRequest.request_id:type_name -> varve.v1.RequestId
+	100, // 67: varve.v1.ListSnapshotsResponse.snapshots:type_name -> varve.v1.Snapshot
+	103, // 68: varve.v1.LogResponse.entries:type_name -> varve.v1.LogEntry
+	104, // 69: varve.v1.LogEntry.kept:type_name -> varve.v1.Kept
+	107, // 70: varve.v1.MeasureHistoryResponse.folders:type_name -> varve.v1.FolderHistory
+	108, // 71: varve.v1.MeasureHistoryResponse.snapshots:type_name -> varve.v1.SnapshotHistory
+	111, // 72: varve.v1.WatchResponse.versions:type_name -> varve.v1.WatchedVersion
+	103, // 73: varve.v1.WatchedVersion.entry:type_name -> varve.v1.LogEntry
+	58,  // 74: varve.v1.WatchedVersion.recovery:type_name -> varve.v1.Recovery
+	115, // 75: varve.v1.DiffResponse.differences:type_name -> varve.v1.Difference
+	114, // 76: varve.v1.DiffResponse.contested:type_name -> varve.v1.Contested
+	90,  // 77: varve.v1.FindBlocksRequest.blocks:type_name -> varve.v1.Block
+	6,   // 78: varve.v1.BeginTransactionRequest.request_id:type_name -> varve.v1.RequestId
+	83,  // 79: varve.v1.CommitTransactionRequest.options:type_name -> varve.v1.CommitOptions
+	6,   // 80: varve.v1.TransactionRequest.request_id:type_name -> varve.v1.RequestId
+	124, // 81: varve.v1.ListTransactionsResponse.transactions:type_name -> varve.v1.Transaction
+	134, // 82: varve.v1.ListTransactionsResponse.ended:type_name -> varve.v1.EndedBranches
+	138, // 83: varve.v1.FeedResponse.versions:type_name -> varve.v1.FeedVersion
+	136, // 84: varve.v1.FeedResponse.deletions:type_name -> varve.v1.Deletions
+	129, // 85: varve.v1.FeedResponse.position:type_name -> varve.v1.FeedPosition
+	133, // 86: varve.v1.FeedKeysRequest.from:type_name -> varve.v1.KeysPlace
+	132, // 87: varve.v1.UsedKeys.listed:type_name -> varve.v1.UsedKey
+	133, // 88: varve.v1.UsedKeys.next:type_name -> varve.v1.KeysPlace
+	135, // 89: varve.v1.EndedBranches.listed:type_name -> varve.v1.EndedBranch
+	1,   // 90: varve.v1.EndedBranch.role:type_name -> varve.v1.EndedBranch.Role
+	137, // 91: varve.v1.Deletions.listed:type_name -> varve.v1.Deletion
+	2,   // 92: varve.v1.Deletion.scope:type_name -> varve.v1.Deletion.Scope
+	103, // 93: varve.v1.FeedVersion.entry:type_name -> varve.v1.LogEntry
+	139, // 94: varve.v1.FeedVersion.changes:type_name -> varve.v1.FeedChange
+	58,  // 95: varve.v1.FeedVersion.gaps:type_name -> varve.v1.Recovery
+	89,  // 96: varve.v1.FeedChange.file:type_name -> varve.v1.File
+	140, // 97: varve.v1.FeedChange.merge:type_name -> varve.v1.MergeRules
+	147, // 98: varve.v1.Mirror.staged:type_name -> varve.v1.StagedVersion
+	142, // 99: varve.v1.Mirror.following:type_name -> varve.v1.Following
+	143, // 100: varve.v1.Following.contact:type_name -> varve.v1.ImportContact
+	144, // 101: varve.v1.Following.round:type_name -> varve.v1.ImportRound
+	145, // 102: varve.v1.Following.promotion:type_name -> varve.v1.Promotion
+	68,  // 103: varve.v1.ImportRound.limits:type_name -> varve.v1.Settings
+	155, // 104: varve.v1.Promotion.finish:type_name -> varve.v1.ImportFinish
+	4,   // 105: varve.v1.Promotion.error:type_name -> varve.v1.Error
+	103, // 106: varve.v1.StagedVersion.entry:type_name -> varve.v1.LogEntry
+	58,  // 107: varve.v1.StagedVersion.gaps:type_name -> varve.v1.Recovery
+	6,   // 108: varve.v1.ImportRequest.request_id:type_name -> varve.v1.RequestId
+	149, // 109: varve.v1.ImportRequest.versions:type_name -> varve.v1.ImportVersions
+	150, // 110: varve.v1.ImportRequest.begin:type_name -> varve.v1.ImportBegin
+	151, // 111: varve.v1.ImportRequest.part:type_name -> varve.v1.ImportPart
+	153, // 112: varve.v1.ImportRequest.snapshots:type_name -> varve.v1.ImportSnapshots
+	155, // 113: varve.v1.ImportRequest.finish:type_name -> varve.v1.ImportFinish
+	136, // 114: varve.v1.ImportRequest.deletions:type_name -> varve.v1.Deletions
+	152, // 115: varve.v1.ImportRequest.lost:type_name -> varve.v1.ImportLost
+	134, // 116: varve.v1.ImportRequest.ended_branches:type_name -> varve.v1.EndedBranches
+	131, // 117: varve.v1.ImportRequest.used_keys:type_name -> varve.v1.UsedKeys
+	143, // 118: varve.v1.ImportRequest.contact:type_name -> varve.v1.ImportContact
+	144, // 119: varve.v1.ImportRequest.round:type_name -> varve.v1.ImportRound
+	146, // 120: varve.v1.ImportRequest.drop_branches:type_name -> varve.v1.ImportBranchIds
+	145, // 121: varve.v1.ImportRequest.promotion:type_name -> varve.v1.Promotion
+	154, // 122: varve.v1.ImportRequest.kept:type_name -> varve.v1.ImportKept
+	138, // 123: varve.v1.ImportVersions.versions:type_name -> varve.v1.FeedVersion
+	124, // 124: varve.v1.ImportBegin.branch:type_name -> varve.v1.Transaction
+	138, // 125: varve.v1.ImportPart.part:type_name -> varve.v1.FeedVersion
+	90,  // 126: varve.v1.ImportLost.blocks:type_name -> varve.v1.Block
+	100, // 127: varve.v1.ImportSnapshots.snapshots:type_name -> varve.v1.Snapshot
+	104, // 128: varve.v1.ImportKept.listed:type_name -> varve.v1.Kept
+	68,  // 129: varve.v1.ImportFinish.settings:type_name -> varve.v1.Settings
+	160, // 130: varve.v1.Upgrade.nodes:type_name -> varve.v1.NodeBuild
+	159, // 131: varve.v1.Upgrade.left:type_name -> varve.v1.LeftBehind
+	8,   // 132: varve.v1.Varve.Init:input_type -> varve.v1.InitRequest
+	35,  // 133: varve.v1.Varve.Status:input_type -> varve.v1.StatusRequest
+	50,  // 134: varve.v1.Varve.ListNodes:input_type -> varve.v1.ListNodesRequest
+	52,  // 135: varve.v1.Varve.DrainNode:input_type -> varve.v1.DrainNodeRequest
+	53,  // 136: varve.v1.Varve.GetDrain:input_type -> varve.v1.GetDrainRequest
+	55,  // 137: varve.v1.Varve.RemoveNode:input_type -> varve.v1.RemoveNodeRequest
+	63,  // 138: varve.v1.Varve.OkToStop:input_type -> varve.v1.OkToStopRequest
+	156, // 139: varve.v1.Varve.GetUpgrade:input_type -> varve.v1.GetUpgradeRequest
+	157, // 140: varve.v1.Varve.FinishUpgrade:input_type -> varve.v1.FinishUpgradeRequest
+	59,  // 141: varve.v1.Varve.RecoverNamespace:input_type -> varve.v1.RecoverNamespaceRequest
+	61,  // 142: varve.v1.Varve.RecoverRoot:input_type -> varve.v1.RecoverRootRequest
+	15,  // 143: varve.v1.Varve.CreateKey:input_type -> varve.v1.CreateKeyRequest
+	16,  // 144: varve.v1.Varve.UpdateKey:input_type -> varve.v1.UpdateKeyRequest
+	17,  // 145: varve.v1.Varve.RevokeKey:input_type -> varve.v1.RevokeKeyRequest
+	18,  // 146: varve.v1.Varve.ListKeys:input_type -> varve.v1.ListKeysRequest
+	20,  // 147: varve.v1.Varve.SetPublic:input_type -> varve.v1.SetPublicRequest
+	22,  // 148: varve.v1.Varve.RotateKey:input_type -> varve.v1.RotateKeyRequest
+	23,  // 149: varve.v1.Varve.RotateToken:input_type -> varve.v1.RotateTokenRequest
+	25,  // 150: varve.v1.Varve.CreateShare:input_type -> varve.v1.CreateShareRequest
+	26,  // 151: varve.v1.Varve.ListShares:input_type -> varve.v1.ListSharesRequest
+	27,  // 152: varve.v1.Varve.RevokeShare:input_type -> varve.v1.RevokeShareRequest
+	30,  // 153: varve.v1.Varve.PublishSnapshot:input_type -> varve.v1.PublishSnapshotRequest
+	31,  // 154: varve.v1.Varve.UnpublishSnapshot:input_type -> varve.v1.UnpublishSnapshotRequest
+	33,  // 155: varve.v1.Varve.ListPublications:input_type -> varve.v1.ListPublicationsRequest
+	70,  // 156: varve.v1.Varve.CreateNamespace:input_type -> varve.v1.CreateNamespaceRequest
+	71,  // 157: varve.v1.Varve.GetNamespace:input_type -> varve.v1.GetNamespaceRequest
+	72,  // 158: varve.v1.Varve.ListNamespaces:input_type -> varve.v1.ListNamespacesRequest
+	74,  // 159: varve.v1.Varve.UpdateNamespace:input_type -> varve.v1.UpdateNamespaceRequest
+	75,  // 160: varve.v1.Varve.DeleteNamespace:input_type -> varve.v1.DeleteNamespaceRequest
+	84,  // 161: varve.v1.Varve.Commit:input_type -> varve.v1.CommitRequest
+	86,  // 162: varve.v1.Varve.Settle:input_type -> varve.v1.SettleRequest
+	87,  // 163: varve.v1.Varve.Stat:input_type -> varve.v1.StatRequest
+	91,  // 164: varve.v1.Varve.List:input_type -> varve.v1.ListRequest
+	93,  // 165: varve.v1.Varve.ReadFiles:input_type -> varve.v1.ReadFilesRequest
+	101, // 166: varve.v1.Varve.Log:input_type -> varve.v1.LogRequest
+	109, // 167: varve.v1.Varve.Watch:input_type -> varve.v1.WatchRequest
+	112, // 168: varve.v1.Varve.Diff:input_type -> varve.v1.DiffRequest
+	105, // 169: varve.v1.Varve.MeasureHistory:input_type -> varve.v1.MeasureHistoryRequest
+	116, // 170: varve.v1.Varve.FindBlocks:input_type -> varve.v1.FindBlocksRequest
+	125, // 171: varve.v1.Varve.Audit:input_type -> varve.v1.AuditRequest
+	10,  // 172: varve.v1.Varve.ListLost:input_type -> varve.v1.ListLostRequest
+	118, // 173: varve.v1.Varve.BeginTransaction:input_type -> varve.v1.BeginTransactionRequest
+	119, // 174: varve.v1.Varve.CommitTransaction:input_type -> varve.v1.CommitTransactionRequest
+	120, // 175: varve.v1.Varve.AbortTransaction:input_type -> varve.v1.TransactionRequest
+	120, // 176: varve.v1.Varve.RenewTransaction:input_type -> varve.v1.TransactionRequest
+	122, // 177: varve.v1.Varve.ListTransactions:input_type -> varve.v1.ListTransactionsRequest
+	96,  // 178: varve.v1.Varve.CreateSnapshot:input_type -> varve.v1.CreateSnapshotRequest
+	97,  // 179: varve.v1.Varve.DeleteSnapshot:input_type -> varve.v1.DeleteSnapshotRequest
+	98,  // 180: varve.v1.Varve.ListSnapshots:input_type -> varve.v1.ListSnapshotsRequest
+	127, // 181: varve.v1.Varve.Feed:input_type -> varve.v1.FeedRequest
+	130, // 182: varve.v1.Varve.FeedKeys:input_type -> varve.v1.FeedKeysRequest
+	148, // 183: varve.v1.Varve.Import:input_type -> varve.v1.ImportRequest
+	9,   // 184: varve.v1.Varve.Init:output_type -> varve.v1.InitResponse
+	36,  // 185: varve.v1.Varve.Status:output_type -> varve.v1.StatusResponse
+	51,  // 186: varve.v1.Varve.ListNodes:output_type -> varve.v1.ListNodesResponse
+	49,  // 187: varve.v1.Varve.DrainNode:output_type -> varve.v1.Node
+	54,  // 188: varve.v1.Varve.GetDrain:output_type -> varve.v1.Drain
+	57,  // 189: varve.v1.Varve.RemoveNode:output_type -> varve.v1.RemoveNodeResponse
+	64,  // 190: varve.v1.Varve.OkToStop:output_type -> varve.v1.OkToStopResponse
+	158, // 191: varve.v1.Varve.GetUpgrade:output_type -> varve.v1.Upgrade
+	158, // 192: varve.v1.Varve.FinishUpgrade:output_type -> varve.v1.Upgrade
+	60,  // 193: varve.v1.Varve.RecoverNamespace:output_type -> varve.v1.RecoverNamespaceResponse
+	62,  // 194: varve.v1.Varve.RecoverRoot:output_type -> varve.v1.RecoverRootResponse
+	14,  // 195: varve.v1.Varve.CreateKey:output_type -> varve.v1.Key
+	14,  // 196: varve.v1.Varve.UpdateKey:output_type -> varve.v1.Key
+	14,  // 197: varve.v1.Varve.RevokeKey:output_type -> varve.v1.Key
+	19,  // 198: varve.v1.Varve.ListKeys:output_type -> varve.v1.ListKeysResponse
+	21,  // 199: varve.v1.Varve.SetPublic:output_type -> varve.v1.SetPublicResponse
+	14,  // 200: varve.v1.Varve.RotateKey:output_type -> varve.v1.Key
+	24,  // 201: varve.v1.Varve.RotateToken:output_type -> varve.v1.TokenRotation
+	14,  // 202: varve.v1.Varve.CreateShare:output_type -> varve.v1.Key
+	19,  // 203: varve.v1.Varve.ListShares:output_type -> varve.v1.ListKeysResponse
+	14,  // 204: varve.v1.Varve.RevokeShare:output_type -> varve.v1.Key
+	29,  // 205: varve.v1.Varve.PublishSnapshot:output_type -> varve.v1.Publication
+	32,  // 206: varve.v1.Varve.UnpublishSnapshot:output_type -> varve.v1.UnpublishSnapshotResponse
+	34,  // 207: varve.v1.Varve.ListPublications:output_type -> varve.v1.ListPublicationsResponse
+	69,  // 208: varve.v1.Varve.CreateNamespace:output_type -> varve.v1.Namespace
+	69,  // 209: varve.v1.Varve.GetNamespace:output_type -> varve.v1.Namespace
+	73,  // 210: varve.v1.Varve.ListNamespaces:output_type -> varve.v1.ListNamespacesResponse
+	69,  // 211: varve.v1.Varve.UpdateNamespace:output_type -> varve.v1.Namespace
+	76,  // 212: varve.v1.Varve.DeleteNamespace:output_type -> varve.v1.DeleteNamespaceResponse
+	7,   // 213: varve.v1.Varve.Commit:output_type -> varve.v1.Outcome
+	7,   // 214: varve.v1.Varve.Settle:output_type -> varve.v1.Outcome
+	88,  // 215: varve.v1.Varve.Stat:output_type -> varve.v1.StatResponse
+	92,  // 216: varve.v1.Varve.List:output_type -> varve.v1.ListResponse
+	94,  // 217: varve.v1.Varve.ReadFiles:output_type -> varve.v1.ReadFilesResponse
+	102, // 218: varve.v1.Varve.Log:output_type -> varve.v1.LogResponse
+	110, // 219: varve.v1.Varve.Watch:output_type -> varve.v1.WatchResponse
+	113, // 220: varve.v1.Varve.Diff:output_type -> varve.v1.DiffResponse
+	106, // 221: varve.v1.Varve.MeasureHistory:output_type -> varve.v1.MeasureHistoryResponse
+	117, // 222: varve.v1.Varve.FindBlocks:output_type -> varve.v1.FindBlocksResponse
+	126, // 223: varve.v1.Varve.Audit:output_type -> varve.v1.AuditResponse
+	11,  // 224: varve.v1.Varve.ListLost:output_type -> varve.v1.ListLostResponse
+	7,   // 225: varve.v1.Varve.BeginTransaction:output_type -> varve.v1.Outcome
+	7,   // 226: varve.v1.Varve.CommitTransaction:output_type -> varve.v1.Outcome
+	121, // 227: varve.v1.Varve.AbortTransaction:output_type -> varve.v1.AbortTransactionResponse
+	124, // 228: varve.v1.Varve.RenewTransaction:output_type -> varve.v1.Transaction
+	123, // 229: varve.v1.Varve.ListTransactions:output_type -> varve.v1.ListTransactionsResponse
+	7,   // 230: varve.v1.Varve.CreateSnapshot:output_type -> varve.v1.Outcome
+	7,   // 231: varve.v1.Varve.DeleteSnapshot:output_type -> varve.v1.Outcome
+	99,  // 232: varve.v1.Varve.ListSnapshots:output_type -> varve.v1.ListSnapshotsResponse
+	128, // 233: varve.v1.Varve.Feed:output_type -> varve.v1.FeedResponse
+	131, // 234: varve.v1.Varve.FeedKeys:output_type -> varve.v1.UsedKeys
+	7,   // 235: varve.v1.Varve.Import:output_type -> varve.v1.Outcome
+	184, // [184:236] is the sub-list for method output_type
+	132, // [132:184] is the sub-list for method input_type
+	132, // [132:132] is the sub-list for extension type_name
+	132, // [132:132] is the sub-list for extension extendee
+	0,   // [0:132] is the sub-list for field type_name
 }
 
 func init() { file_varvepb_varve_proto_init() }
@@ -12705,30 +13786,31 @@ func file_varvepb_varve_proto_init() {
 	file_varvepb_varve_proto_msgTypes[19].OneofWrappers = []any{}
 	file_varvepb_varve_proto_msgTypes[27].OneofWrappers = []any{}
 	file_varvepb_varve_proto_msgTypes[28].OneofWrappers = []any{}
-	file_varvepb_varve_proto_msgTypes[48].OneofWrappers = []any{}
-	file_varvepb_varve_proto_msgTypes[61].OneofWrappers = []any{}
-	file_varvepb_varve_proto_msgTypes[64].OneofWrappers = []any{}
+	file_varvepb_varve_proto_msgTypes[49].OneofWrappers = []any{}
+	file_varvepb_varve_proto_msgTypes[62].OneofWrappers = []any{}
 	file_varvepb_varve_proto_msgTypes[65].OneofWrappers = []any{}
-	file_varvepb_varve_proto_msgTypes[73].OneofWrappers = []any{
+	file_varvepb_varve_proto_msgTypes[66].OneofWrappers = []any{}
+	file_varvepb_varve_proto_msgTypes[74].OneofWrappers = []any{
 		(*Change_Put)(nil),
 		(*Change_Delete)(nil),
 		(*Change_Copy)(nil),
 		(*Change_Restore)(nil),
 	}
-	file_varvepb_varve_proto_msgTypes[75].OneofWrappers = []any{}
-	file_varvepb_varve_proto_msgTypes[79].OneofWrappers = []any{}
-	file_varvepb_varve_proto_msgTypes[81].OneofWrappers = []any{
+	file_varvepb_varve_proto_msgTypes[76].OneofWrappers = []any{}
+	file_varvepb_varve_proto_msgTypes[80].OneofWrappers = []any{}
+	file_varvepb_varve_proto_msgTypes[82].OneofWrappers = []any{
 		(*PublishPart_Change)(nil),
 		(*PublishPart_DataBytes)(nil),
 		(*PublishPart_EndCrc32C)(nil),
 		(*PublishPart_Commit)(nil),
 		(*PublishPart_Known)(nil),
 	}
-	file_varvepb_varve_proto_msgTypes[111].OneofWrappers = []any{}
+	file_varvepb_varve_proto_msgTypes[106].OneofWrappers = []any{}
 	file_varvepb_varve_proto_msgTypes[115].OneofWrappers = []any{}
-	file_varvepb_varve_proto_msgTypes[117].OneofWrappers = []any{}
-	file_varvepb_varve_proto_msgTypes[120].OneofWrappers = []any{}
-	file_varvepb_varve_proto_msgTypes[135].OneofWrappers = []any{
+	file_varvepb_varve_proto_msgTypes[119].OneofWrappers = []any{}
+	file_varvepb_varve_proto_msgTypes[121].OneofWrappers = []any{}
+	file_varvepb_varve_proto_msgTypes[124].OneofWrappers = []any{}
+	file_varvepb_varve_proto_msgTypes[145].OneofWrappers = []any{
 		(*ImportRequest_Source)(nil),
 		(*ImportRequest_Versions)(nil),
 		(*ImportRequest_Begin)(nil),
@@ -12739,6 +13821,11 @@ func file_varvepb_varve_proto_init() {
 		(*ImportRequest_Lost)(nil),
 		(*ImportRequest_EndedBranches)(nil),
 		(*ImportRequest_UsedKeys)(nil),
+		(*ImportRequest_Contact)(nil),
+		(*ImportRequest_Round)(nil),
+		(*ImportRequest_DropBranches)(nil),
+		(*ImportRequest_AskPromotion)(nil),
+		(*ImportRequest_Promotion)(nil),
 		(*ImportRequest_Kept)(nil),
 	}
 	type x struct{}
@@ -12747,7 +13834,7 @@ func file_varvepb_varve_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_varvepb_varve_proto_rawDesc), len(file_varvepb_varve_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   154,
+			NumMessages:   164,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
