@@ -38,6 +38,10 @@ type Node struct {
 	// Replicas counts the groups, the root among them, that have a replica on it.
 	Replicas  int    `json:"replicas"`
 	FreeBytes uint64 `json:"free_bytes"`
+	// Full is the part of its store's capacity that shards take, from 0 to 1, to within 0.02.
+	Full float64 `json:"full"`
+	// MaintenanceUntil is about when its maintenance ends by itself, and zero if it is in none.
+	MaintenanceUntil time.Time `json:"maintenance_until,omitzero"`
 }
 
 func nodeOf(n *varvepb.Node) Node {
@@ -53,7 +57,7 @@ func nodeOf(n *varvepb.Node) Node {
 	return Node{
 		Name: n.Name, State: state, Address: n.Address, Zone: n.Zone, Machine: n.Machine, Roles: orEmpty(n.Roles),
 		Up: n.Up, Draining: n.Draining, WrittenOff: n.WrittenOff, Incarnation: n.Incarnation, Replicas: int(n.Replicas), FreeBytes: n.FreeBytes,
-		Cell: n.Cell, Slow: n.Slow, SlowCause: n.SlowCause,
+		Cell: n.Cell, Slow: n.Slow, SlowCause: n.SlowCause, Full: n.Full, MaintenanceUntil: timeOrZero(n.MaintenanceUntilUnixMs),
 	}
 }
 

@@ -35,6 +35,8 @@ type Status struct {
 	Backlog     Backlog        `json:"backlog"`
 	// Mirrors are those that follow a source.
 	Mirrors []MirrorLag `json:"mirrors"`
+	// Balance is all zeros until the upgrade to level 3 is finished.
+	Balance Balance `json:"balance"`
 	// The rates are of the last few seconds. Refusals are by reason.
 	RequestsPerSecond float64            `json:"requests_per_second"`
 	Hot               []HotNamespace     `json:"hot"`
@@ -83,6 +85,15 @@ type RepairProgress struct {
 	BytesPerSecond float64 `json:"bytes_per_second"`
 	// SecondsLeft is 0 if there is nothing to do, or no pace to go by.
 	SecondsLeft uint64 `json:"seconds_left"`
+}
+
+// Balance is how evenly the stores are filled.
+type Balance struct {
+	// LeastFull and MostFull are the parts of their capacity, from 0 to 1, that the emptiest store and the fullest hold.
+	LeastFull float64 `json:"least_full"`
+	MostFull  float64 `json:"most_full"`
+	// BytesToMove is about how much has yet to go from fuller stores to emptier ones.
+	BytesToMove uint64 `json:"bytes_to_move"`
 }
 
 // Backlog is what waits to be collected and to be re-coded, and the oldest upkeep that is due and not done.
@@ -139,7 +150,8 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 		PacksDegraded: out.PacksDegraded, PacksLost: out.PacksLost, WeakestPack: marginOf(out.WeakestPack), WeakestGroup: marginOf(out.WeakestGroup),
 		StoredBytes: out.StoredBytes, RawBytes: out.RawBytes, FreeBytes: out.FreeBytes, RequestsPerSecond: out.RequestsPerSecond,
 		WritesPerSecond: out.WritesPerSecond, WriteP50Ms: out.WriteP50Ms, WriteP99Ms: out.WriteP99Ms,
-		Repair: RepairProgress{repair.GetPacks(), repair.GetBytesPerSecond(), repair.GetSecondsLeft()},
+		Repair:  RepairProgress{repair.GetPacks(), repair.GetBytesPerSecond(), repair.GetSecondsLeft()},
+		Balance: Balance{out.Balance.GetLeastFull(), out.Balance.GetMostFull(), out.Balance.GetBytesToMove()},
 		Backlog: Backlog{
 			backlog.GetReclaimableBytes(), backlog.GetRecodableBytes(), backlog.GetOverdueSeconds(), backlog.GetOverdueOn(),
 			backlog.GetBackupLagSeconds(), backlog.GetWithoutBackup(),

@@ -158,6 +158,8 @@ func (c *Client) runChange(ctx context.Context, in request, attempt func(gateway
 	switch in := in.(type) {
 	case *varvepb.DrainNodeRequest:
 		seen = in.SeenEpoch
+	case *varvepb.MaintainNodesRequest:
+		seen = in.SeenEpoch
 	case *varvepb.UpdateKeyRequest:
 		seen = in.SeenEpoch
 	case *varvepb.SetPublicRequest:

@@ -43,7 +43,7 @@ groups:
           summary: More than one attempt to write in twenty fails
 
       - alert: VarveHealthWarning
-        expr: max by (code) (varve_cluster_problem{code!~"WRITES_REFUSED|NODE_DRAINING|PROTECTION_RISING"}) == 1
+        expr: max by (code) (varve_cluster_problem{code!~"WRITES_REFUSED|NODE_DRAINING|NODE_MAINTENANCE|PROTECTION_RISING"}) == 1
         for: 30m
         labels: {severity: ticket}
         annotations:

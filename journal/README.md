@@ -49,6 +49,10 @@ This index has the main decisions that stand. The other entries are refinements,
 | The default protection never adapts, and a raise reaches old blocks. | [46](46-a-default-that-never-adapts.md), [113](113-a-pack-is-owed-its-own-kind.md) |
 | Finding garbage costs only as much as the garbage. | [16](16-the-collector.md) |
 | Repair goes by layouts, and keeps no queue. | [26](26-repair.md), [76](76-layouts.md) |
+| Stores keep room to rebuild their cell's largest machine. | [410](410-room-for-repair.md) |
+| Disks even out by the map, a layout at a time. | [411](411-balancing.md) |
+| Maintenance is a mark that only puts repair off. | [412](412-maintenance.md) |
+| Routine checks go by listings, and a crash by a verified point. | [413](413-checks-without-opens.md) |
 | Copies are re-coded by the pack, or written as stripes at once. | [152](152-re-coding-by-the-pack.md), [205](205-stripes-at-once.md) |
 | Disks that hang, crawl or fill are gone round. | [12](12-sick-disks.md) |
 

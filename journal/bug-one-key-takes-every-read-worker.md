@@ -8,6 +8,12 @@ Found by: an independent tester (a model) of the clients and connectors, as a le
 
 **Fix.** A key's long jobs in all namespaces together get 14. At that limit its next place goes to the namespace with the fewest, so that its own quiet ones do not wait for the backlog.
 
-**Cost.** One key has 14 such reads under way on a node, where it had 16. Two keys together can still take all, which is open as `two-keys-take-every-read-worker`, and which `TestTwoKeysLongJobsInManyGroupsLeaveWorkersForOthers` expects. Queries name their key only from level 2 on.
+**Cost.** One key has 14 such reads under way on a node, where it had 16. Queries name their key only from level 2 on.
 
 **Test.** `TestOneKeysLongJobsInManyGroupsLeaveWorkersForOthers`.
+
+## Two keys
+
+Two keys together could still take all 16 (`two-keys-take-every-read-worker`). The 14 are now for all keys together. A key that has none may take the fifteenth, and the last is left to lookups.
+A place that comes free goes to the key with the fewest. That costs a sort of those who wait, only while the limit is reached. Queries that name no key, such as upkeep's, are bounded as before.
+The tests are `TestTwoKeysLongJobsInManyGroupsLeaveWorkersForOthers` and `TestTheLongJobsOfAnyNumberOfKeysLeaveAWorkerForLookupsAndTakeTurns`.

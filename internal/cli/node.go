@@ -21,8 +21,8 @@ const (
 )
 
 func (a *app) nodeCommand() *cobra.Command {
-	return parent("node", "List, drain and remove the cluster's nodes",
-		a.reading("ls", "List the nodes", 0, a.listNodes), a.drainCommand(), a.removeNodeCommand(), a.okToStopCommand())
+	return parent("node", "List, maintain, drain and remove the cluster's nodes",
+		a.reading("ls", "List the nodes", 0, a.listNodes), a.drainCommand(), a.removeNodeCommand(), a.okToStopCommand(), a.maintenanceCommand())
 }
 
 func (a *app) listNodes(ctx context.Context, c *client.Client, _ []string) error {
@@ -33,10 +33,15 @@ func (a *app) listNodes(ctx context.Context, c *client.Client, _ []string) error
 	// Shorter names first, so that n2 comes before n10.
 	slices.SortFunc(nodes, func(x, y client.Node) int { return cmp.Or(len(x.Name)-len(y.Name), strings.Compare(x.Name, y.Name)) })
 	return a.print(nodes, func(p page) {
-		p.line("NAME\tSTATE\tADDRESS\tZONE\tMACHINE\tROLES\tREPLICAS\tFREE")
+		p.line("NAME\tSTATE\tADDRESS\tZONE\tMACHINE\tROLES\tREPLICAS\tFREE\tFULL")
 		for _, n := range nodes {
-			p.line("%s\t%s\t%s\t%s\t%s\t%s\t%d\t%s",
-				n.Name, n.State, n.Address, n.Zone, cmp.Or(n.Machine, "-"), strings.Join(n.Roles, ","), n.Replicas, formatBytes(n.FreeBytes))
+			p.line("%s\t%s\t%s\t%s\t%s\t%s\t%d\t%s\t%.0f%%",
+				n.Name, n.State, n.Address, n.Zone, cmp.Or(n.Machine, "-"), strings.Join(n.Roles, ","), n.Replicas, formatBytes(n.FreeBytes), 100*n.Full)
+		}
+		for _, n := range nodes {
+			if !n.MaintenanceUntil.IsZero() {
+				p.line("%s is in maintenance until %s", n.Name, n.MaintenanceUntil.Format(time.RFC3339))
+			}
 		}
 	})
 }
@@ -148,6 +153,7 @@ func (a *app) okToStopCommand() *cobra.Command {
 		})
 	command.Args = cobra.MinimumNArgs(1)
 	command.Long = `Exit 0 only if, without these nodes, every group keeps a working majority, no pack becomes unreadable and writes
-can be placed. Otherwise say why, and exit 5. It reserves nothing: ask again before each stop.`
+can be placed. Otherwise say why, and exit 5. It counts nodes in maintenance as stopped. It reserves nothing: ask again
+before each stop.`
 	return command
 }

@@ -54,6 +54,9 @@ func drawStatus(status client.Status, width int) string {
 	s.line("data", "%s stored, %s raw, %s free; %s", formatBytes(status.StoredBytes), formatBytes(status.RawBytes), formatBytes(status.FreeBytes),
 		count(status.Namespaces, "namespace"))
 	s.line("repair", "%s degraded, %d lost; %s", count(status.PacksDegraded, "pack"), status.PacksLost, describeRepair(status.Repair))
+	if b := status.Balance; b.BytesToMove > 0 {
+		s.line("balance", "stores are %.0f%% to %.0f%% full; %s to move", 100*b.LeastFull, 100*b.MostFull, formatBytes(b.BytesToMove))
+	}
 	s.line("upkeep", "%s", describeBacklog(status.Backlog))
 	s.line("backup", "%s", describeBackup(status))
 	if len(status.Mirrors) > 0 {

@@ -73,13 +73,13 @@ func (n *node) mayResume() bool {
 
 // unhung returns a function, for one goroutine, that gives the last measure when a new one is late. Whoever asks
 // for a store's free space is also the one to report that its disk has hung.
-func unhung(measure func() uint64) func() uint64 {
+func unhung[T any](measure func() T) func() T {
 	last := measure()
-	var pending chan uint64
-	return func() uint64 {
+	var pending chan T
+	return func() T {
 		if pending == nil {
-			pending = make(chan uint64, 1)
-			go func(to chan<- uint64) { to <- measure() }(pending)
+			pending = make(chan T, 1)
+			go func(to chan<- T) { to <- measure() }(pending)
 		}
 		select {
 		case last = <-pending:

@@ -302,6 +302,7 @@ func (n *node) runLoops(ctx context.Context, identity *membershippb.Identity, ru
 	if n.store != nil {
 		group.Go(func() error { return n.store.AwaitDamage(ctx) })
 		group.Go(func() error { n.store.Watch(ctx); return nil })
+		group.Go(func() error { n.verifyShards(ctx, parts.Maps); return nil })
 		group.Go(func() error { running.keeper.Run(ctx); return nil })
 	}
 	return group.Wait()
@@ -332,7 +333,8 @@ func (n *node) openParts(identity *membershippb.Identity) (membership.Parts, err
 	if n.store != nil {
 		n.store.RefuseEndedEras(func(namespace, lease uint64) bool { return parts.Maps.Map().EraHasEnded(namespace, lease) })
 		n.store.Serve(parts.Net)
-		parts.FreeBytes, parts.StoreDead = unhung(n.store.FreeBytes), n.store.Dead
+		n.store.KeepForRepair(keptForRepair(parts.Maps, identity.Node.Id))
+		parts.Room, parts.StoreDead = unhung(n.store.Room), n.store.Dead
 	}
 	if n.record.Meta {
 		server, err := host.Open(host.Config{

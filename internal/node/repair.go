@@ -1,9 +1,14 @@
 package node
 
 import (
+	"context"
+	"sync/atomic"
+
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
+	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/storage/packs"
 	"github.com/tidewater-imaging/varve/internal/upkeep/repair"
 )
@@ -15,7 +20,7 @@ func (n *node) startRepair(r *running) {
 		LeaseLife: n.LeaseLife, BytesPerSecond: n.RepairBytesPerSecond, InventoryEvery: n.ScrubEvery, Log: n.Log,
 	}
 	if n.store != nil {
-		config.Moved = r.upkeep.Worked
+		config.Moved, config.HeldBytes = r.upkeep.Worked, n.store.HeldBytes
 		config.Packs = packs.New(r.parts.Net, r.parts.Maps, block.NewBuffers(0))
 	}
 	r.repair = repair.Start(config)
@@ -45,4 +50,33 @@ func repairMetrics(current func() *running) []prometheus.Collector {
 			Name: "varve_repair_worked_bytes_total", Help: "Bytes that this store has read and written to rebuild shards.",
 		}, figure(func(f repair.Figures) uint64 { return f.WorkedBytes })),
 	}
+}
+
+// keptForRepair returns what says, for a store that holds so much, how much room it keeps by the newest map.
+func keptForRepair(maps *cluster.Cache, self uint32) func(heldBytes int64) int64 {
+	type worked struct {
+		from *cluster.Map
+		room cluster.RepairRoom
+	}
+	var last atomic.Pointer[worked]
+	return func(heldBytes int64) int64 {
+		m, w := maps.Map(), last.Load()
+		if w == nil || w.from.NodesEpoch() != m.NodesEpoch() || w.from.ClusterLevel() != m.ClusterLevel() {
+			w = &worked{m, m.RepairRoomOf(self)}
+			last.Store(w)
+		}
+		return w.room.KeptBytes(heldBytes)
+	}
+}
+
+// verifyShards waits for level 3, since the store then writes a file that the release before would leave out of date.
+func (n *node) verifyShards(ctx context.Context, maps *cluster.Cache) {
+	for changed := maps.Changed(); maps.Map().ClusterLevel() < level.Three; changed = maps.Changed() {
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return
+		}
+	}
+	n.store.Verify(ctx)
 }

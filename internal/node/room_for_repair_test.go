@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/client"
-	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 )
 
 func TestAClusterThatClientsHaveFilledRepairsAStore(t *testing.T) {
@@ -23,7 +22,7 @@ func TestAClusterThatClientsHaveFilledRepairsAStore(t *testing.T) {
 		nodes = append(nodes, s.start(config))
 	}
 	s.await("the node listens", func() bool { return s.greet(nodes[0], "") != nil })
-	c, dying, survivors := s.client(nodes[0]), nodes[1], nodes[2:]
+	c, dying := s.client(nodes[0]), nodes[1]
 	s.initAt(nodes[0], client.InitOptions{})
 	s.awaitSettled(nodes)
 	_, err := c.CreateNamespace(t.Context(), "tiles", copiesOn(3))
@@ -39,18 +38,8 @@ func TestAClusterThatClientsHaveFilledRepairsAStore(t *testing.T) {
 
 	must(t, dying.stop())
 	s.await("the store's packs are degraded", func() bool { return s.hasProblem(c, "PACKS_DEGRADED", "") })
-	var stuck bool
-	s.await("repair ends, or has no room for what is left", func() bool {
-		// The room is read first, since each copy that repair makes meanwhile lowers both counts.
-		var roomForCopies uint64
-		for _, store := range survivors {
-			usage, err := store.FS.GetDiskUsage(store.Dir)
-			must(t, err)
-			roomForCopies += (max(usage.AvailBytes, reserveBytes) - reserveBytes) / fileBytes
-		}
+	s.await("repair has rebuilt them all", func() bool {
 		status, err := c.Status(t.Context())
-		stuck = status.PacksDegraded > roomForCopies
-		return err == nil && (stuck || status.PacksDegraded == 0)
+		return err == nil && status.PacksDegraded == 0
 	})
-	knownbug.Expect(t, "a-full-cluster-cannot-repair-one-store", stuck, "clients have taken the room that the rebuilt copies need")
 }

@@ -9,14 +9,16 @@ import (
 	"github.com/tidewater-imaging/varve/client"
 )
 
-func (s *site) scrubPasses(p *process) float64 {
+func (s *site) scrubPasses(p *process) float64 { return s.metric(p, "varve_scrub_passes_total") }
+
+func (s *site) metric(p *process, name string) float64 {
 	s.t.Helper()
 	_, metrics := s.request("GET", p, "/metrics")
-	_, rest, _ := strings.Cut(metrics, "\nvarve_scrub_passes_total ")
+	_, rest, _ := strings.Cut(metrics, "\n"+name+" ")
 	value, _, _ := strings.Cut(rest, "\n")
-	passes, err := strconv.ParseFloat(value, 64)
+	number, err := strconv.ParseFloat(value, 64)
 	must(s.t, err)
-	return passes
+	return number
 }
 
 func TestTheMetricOfScrubPassesRisesOnceInEachPeriodAndNoFaster(t *testing.T) {

@@ -14,7 +14,7 @@ type entry struct {
 func (e entry) probes() bool {
 	return slices.Contains([]string{
 		"restart-one", "restart-majority", "power-one", "power-majority", "pause", "pause-followers", "isolate", "partition", "forgetful-voter",
-		"restart-all-but-one", "restart-beside-the-dead", "limp",
+		"restart-all-but-one", "restart-beside-the-dead", "limp", "maintenance",
 	}, e.name)
 }
 
@@ -28,6 +28,7 @@ func catalogue(traits Traits) []entry {
 		{"restart-all-but-one", "restarts", 3, restartAllButOne},
 		{"restart-beside-the-dead", "restarts", 2, restartBesideTheDead},
 		{"restart-in-turn", "restarts", 1, restartInTurn},
+		{"maintenance", "restarts", 2, maintain},
 		{"storm", "restarts", 2, storm},
 
 		{"pause", "pauses", 2, pauseOne},
@@ -77,6 +78,9 @@ func catalogue(traits Traits) []entry {
 	}
 	if traits.ExactTime {
 		entries = append(entries, entry{"limp", "pauses", 2, limp})
+	}
+	if traits.ReserveBytes > 0 {
+		entries = append(entries, entry{"cramped-disk", "members", 3, crampDisks})
 	}
 	if traits.PowerOff {
 		entries = append(entries,

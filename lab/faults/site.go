@@ -96,6 +96,8 @@ type Traits struct {
 	ExactTime bool
 	// These are the nodes' settings of the same names. The schedule takes its lengths from them.
 	Tick, DownAfter, LeaseLife, RepairAfter, ReplaceAfter, HungAfter, TrashFor time.Duration
+	// ReserveBytes is their setting too, or 0 if the site does not know it.
+	ReserveBytes uint64
 	// Timeout bounds the wait for what must happen, but has no promised time. It allows for a busy machine.
 	Timeout time.Duration
 }

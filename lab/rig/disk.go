@@ -24,6 +24,8 @@ type Disk struct {
 	Full bool `json:"full,omitempty"`
 	// Tight reports no free space, but takes what is written, as a disk does that is full up to its node's reserve.
 	Tight bool `json:"tight,omitempty"`
+	// LeftBytes, unless 0, is the most free space that it reports, however much is written.
+	LeftBytes uint64 `json:"left_bytes,omitempty"`
 	// FailSyncs, FailWrites and FailReads are the chances that such a call fails. A failed write may leave a part.
 	FailSyncs  float64 `json:"fail_syncs,omitempty"`
 	FailWrites float64 `json:"fail_writes,omitempty"`
@@ -175,6 +177,9 @@ func (f *FS) Stat(name string) (vfs.FileInfo, error) {
 func (f *FS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 	disk := f.enter(path, looking)
 	usage, err := f.FS.GetDiskUsage(path)
+	if disk.LeftBytes > 0 {
+		usage.AvailBytes = min(usage.AvailBytes, disk.LeftBytes)
+	}
 	if disk.Full || disk.Tight {
 		usage.AvailBytes, usage.UsedBytes = 0, usage.TotalBytes
 	}

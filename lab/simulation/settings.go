@@ -40,7 +40,7 @@ func drawSettings(seed uint64) settings {
 			RepairAfter: oneOf(r, second, 3*second, 6*second), ReplaceAfter: oneOf(r, 2*second, 4*second, 8*second),
 			HungAfter: oneOf(r, 4*second, 6*second), TrashFor: oneOf(r, 50*ms, 50*ms, second, 3*second),
 			RecodeAfter: oneOf(r, second/2, 2*second, 5*second), ScrubEvery: oneOf(r, 8*second, 20*second),
-			CompareEvery: oneOf(r, 5*second, 20*second), MaxLogBytes: oneOf[int64](r, 256<<10, 256<<10, 1<<20, 8<<20),
+			ReserveBytes: 1 << 30, CompareEvery: oneOf(r, 5*second, 20*second), MaxLogBytes: oneOf[int64](r, 256<<10, 256<<10, 1<<20, 8<<20),
 		},
 	}
 	s.Zones, s.Load = oneOf(r, 1, 3, s.Nodes), drawLoad(r)

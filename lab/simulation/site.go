@@ -109,7 +109,7 @@ func (s *site) Traits() faults.Traits {
 	return faults.Traits{
 		PowerOff: true, Pause: true, ShiftClock: true, ExactTime: true, Timeout: timeout,
 		Tick: n.Tick, DownAfter: n.DownAfter, LeaseLife: n.LeaseLife, RepairAfter: n.RepairAfter, ReplaceAfter: n.ReplaceAfter,
-		HungAfter: n.HungAfter, TrashFor: n.TrashFor,
+		HungAfter: n.HungAfter, TrashFor: n.TrashFor, ReserveBytes: uint64(n.ReserveBytes),
 	}
 }
 

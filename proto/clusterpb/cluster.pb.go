@@ -263,9 +263,14 @@ type Node struct {
 	// The cell of its store, which the root chooses. It is only policy.
 	Cell uint32 `protobuf:"varint,41,opt,name=cell,proto3" json:"cell,omitempty"`
 	// The ways in which it has found itself far slower than its peers, as the bits of cluster.Slowness. It is only policy.
-	Slow          uint32 `protobuf:"varint,220,opt,name=slow,proto3" json:"slow,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Slow uint32 `protobuf:"varint,220,opt,name=slow,proto3" json:"slow,omitempty"`
+	// From level 3. A store that has never held much may have none.
+	Room *Room `protobuf:"bytes,145,opt,name=room,proto3" json:"room,omitempty"`
+	// From level 3. Set while an operator says that it will be back, with the epoch at which that was last said or taken back.
+	Maintenance      *Maintenance `protobuf:"bytes,146,opt,name=maintenance,proto3" json:"maintenance,omitempty"`
+	MaintenanceEpoch uint64       `protobuf:"fixed64,147,opt,name=maintenance_epoch,json=maintenanceEpoch,proto3" json:"maintenance_epoch,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Node) Reset() {
@@ -487,6 +492,206 @@ func (x *Node) GetSlow() uint32 {
 	return 0
 }
 
+func (x *Node) GetRoom() *Room {
+	if x != nil {
+		return x.Room
+	}
+	return nil
+}
+
+func (x *Node) GetMaintenance() *Maintenance {
+	if x != nil {
+		return x.Maintenance
+	}
+	return nil
+}
+
+func (x *Node) GetMaintenanceEpoch() uint64 {
+	if x != nil {
+		return x.MaintenanceEpoch
+	}
+	return 0
+}
+
+// Room is how a store's disk is used, beside the free_bytes that clients may take. It is only policy. Fixed widths keep the largest map smaller.
+type Room struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Free, and kept for rebuilt shards.
+	KeptBytes uint64 `protobuf:"fixed64,1,opt,name=kept_bytes,json=keptBytes,proto3" json:"kept_bytes,omitempty"`
+	// The shards outside the trash, and what they could grow to.
+	HeldBytes     uint64 `protobuf:"fixed64,2,opt,name=held_bytes,json=heldBytes,proto3" json:"held_bytes,omitempty"`
+	CapacityBytes uint64 `protobuf:"fixed64,3,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Room) Reset() {
+	*x = Room{}
+	mi := &file_clusterpb_cluster_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Room) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Room) ProtoMessage() {}
+
+func (x *Room) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_cluster_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Room.ProtoReflect.Descriptor instead.
+func (*Room) Descriptor() ([]byte, []int) {
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Room) GetKeptBytes() uint64 {
+	if x != nil {
+		return x.KeptBytes
+	}
+	return 0
+}
+
+func (x *Room) GetHeldBytes() uint64 {
+	if x != nil {
+		return x.HeldBytes
+	}
+	return 0
+}
+
+func (x *Room) GetCapacityBytes() uint64 {
+	if x != nil {
+		return x.CapacityBytes
+	}
+	return 0
+}
+
+// Maintenance puts a node's repair off. It is only policy.
+type Maintenance struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	DurationMs uint32                 `protobuf:"fixed32,1,opt,name=duration_ms,json=durationMs,proto3" json:"duration_ms,omitempty"`
+	// By the clock of the gateway that was asked. It is for those who did not see it begin.
+	UntilUnix     uint32 `protobuf:"fixed32,2,opt,name=until_unix,json=untilUnix,proto3" json:"until_unix,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Maintenance) Reset() {
+	*x = Maintenance{}
+	mi := &file_clusterpb_cluster_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Maintenance) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Maintenance) ProtoMessage() {}
+
+func (x *Maintenance) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_cluster_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Maintenance.ProtoReflect.Descriptor instead.
+func (*Maintenance) Descriptor() ([]byte, []int) {
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Maintenance) GetDurationMs() uint32 {
+	if x != nil {
+		return x.DurationMs
+	}
+	return 0
+}
+
+func (x *Maintenance) GetUntilUnix() uint32 {
+	if x != nil {
+		return x.UntilUnix
+	}
+	return 0
+}
+
+// Maintain begins or renews the maintenance of some nodes, or without one ends it. It is refused below level 3.
+type Maintain struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Nodes       []uint32               `protobuf:"varint,1,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
+	Maintenance *Maintenance           `protobuf:"bytes,2,opt,name=maintenance,proto3" json:"maintenance,omitempty"`
+	// Their maintenance may not have changed after this epoch. For a beginning, nor may any other node's fate.
+	SeenEpoch     uint64 `protobuf:"varint,3,opt,name=seen_epoch,json=seenEpoch,proto3" json:"seen_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Maintain) Reset() {
+	*x = Maintain{}
+	mi := &file_clusterpb_cluster_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Maintain) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Maintain) ProtoMessage() {}
+
+func (x *Maintain) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_cluster_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Maintain.ProtoReflect.Descriptor instead.
+func (*Maintain) Descriptor() ([]byte, []int) {
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Maintain) GetNodes() []uint32 {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+func (x *Maintain) GetMaintenance() *Maintenance {
+	if x != nil {
+		return x.Maintenance
+	}
+	return nil
+}
+
+func (x *Maintain) GetSeenEpoch() uint64 {
+	if x != nil {
+		return x.SeenEpoch
+	}
+	return 0
+}
+
 // Home is a triple of meta nodes that many groups share, with the gateways for their small requests. It is only policy.
 type Home struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -511,7 +716,7 @@ type Home struct {
 
 func (x *Home) Reset() {
 	*x = Home{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[1]
+	mi := &file_clusterpb_cluster_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -523,7 +728,7 @@ func (x *Home) String() string {
 func (*Home) ProtoMessage() {}
 
 func (x *Home) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[1]
+	mi := &file_clusterpb_cluster_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -536,7 +741,7 @@ func (x *Home) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Home.ProtoReflect.Descriptor instead.
 func (*Home) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{1}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Home) GetId() uint32 {
@@ -607,7 +812,7 @@ type LoadReport struct {
 
 func (x *LoadReport) Reset() {
 	*x = LoadReport{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[2]
+	mi := &file_clusterpb_cluster_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -619,7 +824,7 @@ func (x *LoadReport) String() string {
 func (*LoadReport) ProtoMessage() {}
 
 func (x *LoadReport) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[2]
+	mi := &file_clusterpb_cluster_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -632,7 +837,7 @@ func (x *LoadReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadReport.ProtoReflect.Descriptor instead.
 func (*LoadReport) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{2}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LoadReport) GetRates() []*Rate {
@@ -659,7 +864,7 @@ type Rate struct {
 
 func (x *Rate) Reset() {
 	*x = Rate{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[3]
+	mi := &file_clusterpb_cluster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -671,7 +876,7 @@ func (x *Rate) String() string {
 func (*Rate) ProtoMessage() {}
 
 func (x *Rate) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[3]
+	mi := &file_clusterpb_cluster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -684,7 +889,7 @@ func (x *Rate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rate.ProtoReflect.Descriptor instead.
 func (*Rate) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{3}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Rate) GetNamespace() uint64 {
@@ -712,7 +917,7 @@ type Disk struct {
 
 func (x *Disk) Reset() {
 	*x = Disk{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[4]
+	mi := &file_clusterpb_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -724,7 +929,7 @@ func (x *Disk) String() string {
 func (*Disk) ProtoMessage() {}
 
 func (x *Disk) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[4]
+	mi := &file_clusterpb_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -737,7 +942,7 @@ func (x *Disk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Disk.ProtoReflect.Descriptor instead.
 func (*Disk) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{4}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Disk) GetNode() uint32 {
@@ -794,7 +999,7 @@ type Namespace struct {
 
 func (x *Namespace) Reset() {
 	*x = Namespace{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[5]
+	mi := &file_clusterpb_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -806,7 +1011,7 @@ func (x *Namespace) String() string {
 func (*Namespace) ProtoMessage() {}
 
 func (x *Namespace) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[5]
+	mi := &file_clusterpb_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -819,7 +1024,7 @@ func (x *Namespace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Namespace.ProtoReflect.Descriptor instead.
 func (*Namespace) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{5}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Namespace) GetId() uint64 {
@@ -971,7 +1176,7 @@ type ReplicaSet struct {
 
 func (x *ReplicaSet) Reset() {
 	*x = ReplicaSet{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[6]
+	mi := &file_clusterpb_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -983,7 +1188,7 @@ func (x *ReplicaSet) String() string {
 func (*ReplicaSet) ProtoMessage() {}
 
 func (x *ReplicaSet) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[6]
+	mi := &file_clusterpb_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -996,7 +1201,7 @@ func (x *ReplicaSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaSet.ProtoReflect.Descriptor instead.
 func (*ReplicaSet) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{6}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReplicaSet) GetReplicas() []*Replica {
@@ -1068,7 +1273,7 @@ type Replica struct {
 
 func (x *Replica) Reset() {
 	*x = Replica{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[7]
+	mi := &file_clusterpb_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1080,7 +1285,7 @@ func (x *Replica) String() string {
 func (*Replica) ProtoMessage() {}
 
 func (x *Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[7]
+	mi := &file_clusterpb_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1093,7 +1298,7 @@ func (x *Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replica.ProtoReflect.Descriptor instead.
 func (*Replica) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{7}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Replica) GetId() uint64 {
@@ -1159,7 +1364,7 @@ type Tombstone struct {
 
 func (x *Tombstone) Reset() {
 	*x = Tombstone{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[8]
+	mi := &file_clusterpb_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1171,7 +1376,7 @@ func (x *Tombstone) String() string {
 func (*Tombstone) ProtoMessage() {}
 
 func (x *Tombstone) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[8]
+	mi := &file_clusterpb_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1184,7 +1389,7 @@ func (x *Tombstone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tombstone.ProtoReflect.Descriptor instead.
 func (*Tombstone) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{8}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Tombstone) GetSealIndex() uint64 {
@@ -1221,7 +1426,7 @@ type FreedName struct {
 
 func (x *FreedName) Reset() {
 	*x = FreedName{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[9]
+	mi := &file_clusterpb_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1233,7 +1438,7 @@ func (x *FreedName) String() string {
 func (*FreedName) ProtoMessage() {}
 
 func (x *FreedName) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[9]
+	mi := &file_clusterpb_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1246,7 +1451,7 @@ func (x *FreedName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FreedName.ProtoReflect.Descriptor instead.
 func (*FreedName) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{9}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *FreedName) GetOrigin() uint64 {
@@ -1281,7 +1486,7 @@ type UnfinishedMirror struct {
 
 func (x *UnfinishedMirror) Reset() {
 	*x = UnfinishedMirror{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[10]
+	mi := &file_clusterpb_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1293,7 +1498,7 @@ func (x *UnfinishedMirror) String() string {
 func (*UnfinishedMirror) ProtoMessage() {}
 
 func (x *UnfinishedMirror) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[10]
+	mi := &file_clusterpb_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1306,7 +1511,7 @@ func (x *UnfinishedMirror) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnfinishedMirror.ProtoReflect.Descriptor instead.
 func (*UnfinishedMirror) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{10}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *UnfinishedMirror) GetSourceId() uint64 {
@@ -1334,7 +1539,7 @@ type ReserveEra struct {
 
 func (x *ReserveEra) Reset() {
 	*x = ReserveEra{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[11]
+	mi := &file_clusterpb_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1346,7 +1551,7 @@ func (x *ReserveEra) String() string {
 func (*ReserveEra) ProtoMessage() {}
 
 func (x *ReserveEra) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[11]
+	mi := &file_clusterpb_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1359,7 +1564,7 @@ func (x *ReserveEra) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveEra.ProtoReflect.Descriptor instead.
 func (*ReserveEra) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{11}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReserveEra) GetId() uint64 {
@@ -1387,7 +1592,7 @@ type RestClock struct {
 
 func (x *RestClock) Reset() {
 	*x = RestClock{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[12]
+	mi := &file_clusterpb_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1399,7 +1604,7 @@ func (x *RestClock) String() string {
 func (*RestClock) ProtoMessage() {}
 
 func (x *RestClock) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[12]
+	mi := &file_clusterpb_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1412,7 +1617,7 @@ func (x *RestClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestClock.ProtoReflect.Descriptor instead.
 func (*RestClock) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{12}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RestClock) GetNow() uint32 {
@@ -1462,7 +1667,7 @@ type Key struct {
 
 func (x *Key) Reset() {
 	*x = Key{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[13]
+	mi := &file_clusterpb_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1474,7 +1679,7 @@ func (x *Key) String() string {
 func (*Key) ProtoMessage() {}
 
 func (x *Key) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[13]
+	mi := &file_clusterpb_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1487,7 +1692,7 @@ func (x *Key) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Key.ProtoReflect.Descriptor instead.
 func (*Key) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{13}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Key) GetAccessKey() string {
@@ -1600,7 +1805,7 @@ type Secret struct {
 
 func (x *Secret) Reset() {
 	*x = Secret{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[14]
+	mi := &file_clusterpb_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1612,7 +1817,7 @@ func (x *Secret) String() string {
 func (*Secret) ProtoMessage() {}
 
 func (x *Secret) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[14]
+	mi := &file_clusterpb_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1625,7 +1830,7 @@ func (x *Secret) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Secret.ProtoReflect.Descriptor instead.
 func (*Secret) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{14}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Secret) GetGeneration() uint64 {
@@ -1655,7 +1860,7 @@ type Share struct {
 
 func (x *Share) Reset() {
 	*x = Share{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[15]
+	mi := &file_clusterpb_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1667,7 +1872,7 @@ func (x *Share) String() string {
 func (*Share) ProtoMessage() {}
 
 func (x *Share) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[15]
+	mi := &file_clusterpb_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1680,7 +1885,7 @@ func (x *Share) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Share.ProtoReflect.Descriptor instead.
 func (*Share) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{15}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Share) GetNamespace() string {
@@ -1737,7 +1942,7 @@ type Delta struct {
 
 func (x *Delta) Reset() {
 	*x = Delta{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[16]
+	mi := &file_clusterpb_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1749,7 +1954,7 @@ func (x *Delta) String() string {
 func (*Delta) ProtoMessage() {}
 
 func (x *Delta) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[16]
+	mi := &file_clusterpb_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1762,7 +1967,7 @@ func (x *Delta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delta.ProtoReflect.Descriptor instead.
 func (*Delta) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{16}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Delta) GetClusterId() string {
@@ -1904,6 +2109,7 @@ type Command struct {
 	//	*Command_ChangeKeepers
 	//	*Command_ReserveEra
 	//	*Command_RaiseLevel
+	//	*Command_Maintain
 	Op isCommand_Op `protobuf_oneof:"op"`
 	// With put_key: it is refused if a namespace in which the key has a right was deleted after this epoch. Older entries lack this.
 	SeenEpoch uint64 `protobuf:"varint,390,opt,name=seen_epoch,json=seenEpoch,proto3" json:"seen_epoch,omitempty"`
@@ -1917,7 +2123,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[17]
+	mi := &file_clusterpb_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1929,7 +2135,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[17]
+	mi := &file_clusterpb_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1942,7 +2148,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{17}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Command) GetOp() isCommand_Op {
@@ -2087,6 +2293,15 @@ func (x *Command) GetRaiseLevel() *RaiseLevel {
 	return nil
 }
 
+func (x *Command) GetMaintain() *Maintain {
+	if x != nil {
+		if x, ok := x.Op.(*Command_Maintain); ok {
+			return x.Maintain
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetSeenEpoch() uint64 {
 	if x != nil {
 		return x.SeenEpoch
@@ -2174,6 +2389,10 @@ type Command_RaiseLevel struct {
 	RaiseLevel *RaiseLevel `protobuf:"bytes,251,opt,name=raise_level,json=raiseLevel,proto3,oneof"`
 }
 
+type Command_Maintain struct {
+	Maintain *Maintain `protobuf:"bytes,145,opt,name=maintain,proto3,oneof"`
+}
+
 func (*Command_CreateNamespace) isCommand_Op() {}
 
 func (*Command_DeleteNamespace) isCommand_Op() {}
@@ -2204,6 +2423,8 @@ func (*Command_ReserveEra) isCommand_Op() {}
 
 func (*Command_RaiseLevel) isCommand_Op() {}
 
+func (*Command_Maintain) isCommand_Op() {}
+
 // Join makes a disk a member: a new node, or the next incarnation of the node with that name.
 type Join struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2222,7 +2443,7 @@ type Join struct {
 
 func (x *Join) Reset() {
 	*x = Join{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[18]
+	mi := &file_clusterpb_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2234,7 +2455,7 @@ func (x *Join) String() string {
 func (*Join) ProtoMessage() {}
 
 func (x *Join) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[18]
+	mi := &file_clusterpb_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2247,7 +2468,7 @@ func (x *Join) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Join.ProtoReflect.Descriptor instead.
 func (*Join) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{18}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Join) GetNode() *Node {
@@ -2306,16 +2527,18 @@ type UpdateNode struct {
 	MetaLow     *bool `protobuf:"varint,76,opt,name=meta_low,json=metaLow,proto3,oneof" json:"meta_low,omitempty"`
 	MetaDamaged *bool `protobuf:"varint,77,opt,name=meta_damaged,json=metaDamaged,proto3,oneof" json:"meta_damaged,omitempty"`
 	// To set it is refused while a group needs the node for its majority.
-	SettingAside  *bool   `protobuf:"varint,11,opt,name=setting_aside,json=settingAside,proto3,oneof" json:"setting_aside,omitempty"`
-	Cores         *uint32 `protobuf:"varint,20,opt,name=cores,proto3,oneof" json:"cores,omitempty"`
-	Slow          *uint32 `protobuf:"varint,220,opt,name=slow,proto3,oneof" json:"slow,omitempty"`
+	SettingAside *bool   `protobuf:"varint,11,opt,name=setting_aside,json=settingAside,proto3,oneof" json:"setting_aside,omitempty"`
+	Cores        *uint32 `protobuf:"varint,20,opt,name=cores,proto3,oneof" json:"cores,omitempty"`
+	Slow         *uint32 `protobuf:"varint,220,opt,name=slow,proto3,oneof" json:"slow,omitempty"`
+	// It is passed over below level 3.
+	Room          *Room `protobuf:"bytes,145,opt,name=room,proto3" json:"room,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *UpdateNode) Reset() {
 	*x = UpdateNode{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[19]
+	mi := &file_clusterpb_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2327,7 +2550,7 @@ func (x *UpdateNode) String() string {
 func (*UpdateNode) ProtoMessage() {}
 
 func (x *UpdateNode) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[19]
+	mi := &file_clusterpb_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2340,7 +2563,7 @@ func (x *UpdateNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateNode.ProtoReflect.Descriptor instead.
 func (*UpdateNode) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{19}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *UpdateNode) GetId() uint32 {
@@ -2462,6 +2685,13 @@ func (x *UpdateNode) GetSlow() uint32 {
 	return 0
 }
 
+func (x *UpdateNode) GetRoom() *Room {
+	if x != nil {
+		return x.Room
+	}
+	return nil
+}
+
 // RemoveNode says that an incarnation is gone for good, if its record is still the one that the sender saw.
 // If it has a successor already, that is left alone.
 type RemoveNode struct {
@@ -2479,7 +2709,7 @@ type RemoveNode struct {
 
 func (x *RemoveNode) Reset() {
 	*x = RemoveNode{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[20]
+	mi := &file_clusterpb_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2491,7 +2721,7 @@ func (x *RemoveNode) String() string {
 func (*RemoveNode) ProtoMessage() {}
 
 func (x *RemoveNode) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[20]
+	mi := &file_clusterpb_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2504,7 +2734,7 @@ func (x *RemoveNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNode.ProtoReflect.Descriptor instead.
 func (*RemoveNode) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{20}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RemoveNode) GetId() uint32 {
@@ -2554,7 +2784,7 @@ type ChangeReplicas struct {
 
 func (x *ChangeReplicas) Reset() {
 	*x = ChangeReplicas{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[21]
+	mi := &file_clusterpb_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2566,7 +2796,7 @@ func (x *ChangeReplicas) String() string {
 func (*ChangeReplicas) ProtoMessage() {}
 
 func (x *ChangeReplicas) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[21]
+	mi := &file_clusterpb_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2579,7 +2809,7 @@ func (x *ChangeReplicas) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeReplicas.ProtoReflect.Descriptor instead.
 func (*ChangeReplicas) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{21}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ChangeReplicas) GetChanges() []*ReplicaChange {
@@ -2618,7 +2848,7 @@ type ReplicaChange struct {
 
 func (x *ReplicaChange) Reset() {
 	*x = ReplicaChange{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[22]
+	mi := &file_clusterpb_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2630,7 +2860,7 @@ func (x *ReplicaChange) String() string {
 func (*ReplicaChange) ProtoMessage() {}
 
 func (x *ReplicaChange) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[22]
+	mi := &file_clusterpb_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2643,7 +2873,7 @@ func (x *ReplicaChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaChange.ProtoReflect.Descriptor instead.
 func (*ReplicaChange) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{22}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ReplicaChange) GetGroup() uint64 {
@@ -2736,7 +2966,7 @@ type CreateNamespace struct {
 
 func (x *CreateNamespace) Reset() {
 	*x = CreateNamespace{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[23]
+	mi := &file_clusterpb_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2748,7 +2978,7 @@ func (x *CreateNamespace) String() string {
 func (*CreateNamespace) ProtoMessage() {}
 
 func (x *CreateNamespace) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[23]
+	mi := &file_clusterpb_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2761,7 +2991,7 @@ func (x *CreateNamespace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateNamespace.ProtoReflect.Descriptor instead.
 func (*CreateNamespace) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{23}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CreateNamespace) GetId() uint64 {
@@ -2861,7 +3091,7 @@ type BindCall struct {
 
 func (x *BindCall) Reset() {
 	*x = BindCall{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[24]
+	mi := &file_clusterpb_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2873,7 +3103,7 @@ func (x *BindCall) String() string {
 func (*BindCall) ProtoMessage() {}
 
 func (x *BindCall) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[24]
+	mi := &file_clusterpb_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2886,7 +3116,7 @@ func (x *BindCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BindCall.ProtoReflect.Descriptor instead.
 func (*BindCall) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{24}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *BindCall) GetCall() []byte {
@@ -2926,7 +3156,7 @@ type BoundCall struct {
 
 func (x *BoundCall) Reset() {
 	*x = BoundCall{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[25]
+	mi := &file_clusterpb_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2938,7 +3168,7 @@ func (x *BoundCall) String() string {
 func (*BoundCall) ProtoMessage() {}
 
 func (x *BoundCall) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[25]
+	mi := &file_clusterpb_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2951,7 +3181,7 @@ func (x *BoundCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BoundCall.ProtoReflect.Descriptor instead.
 func (*BoundCall) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{25}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *BoundCall) GetId() uint64 {
@@ -2998,7 +3228,7 @@ type DeleteNamespace struct {
 
 func (x *DeleteNamespace) Reset() {
 	*x = DeleteNamespace{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[26]
+	mi := &file_clusterpb_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3010,7 +3240,7 @@ func (x *DeleteNamespace) String() string {
 func (*DeleteNamespace) ProtoMessage() {}
 
 func (x *DeleteNamespace) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[26]
+	mi := &file_clusterpb_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3023,7 +3253,7 @@ func (x *DeleteNamespace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteNamespace.ProtoReflect.Descriptor instead.
 func (*DeleteNamespace) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{26}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *DeleteNamespace) GetId() uint64 {
@@ -3076,7 +3306,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[27]
+	mi := &file_clusterpb_cluster_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3088,7 +3318,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[27]
+	mi := &file_clusterpb_cluster_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3101,7 +3331,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{27}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Result) GetError() *varvepb.Error {
@@ -3145,7 +3375,7 @@ type Eras struct {
 
 func (x *Eras) Reset() {
 	*x = Eras{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[28]
+	mi := &file_clusterpb_cluster_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3157,7 +3387,7 @@ func (x *Eras) String() string {
 func (*Eras) ProtoMessage() {}
 
 func (x *Eras) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[28]
+	mi := &file_clusterpb_cluster_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3170,7 +3400,7 @@ func (x *Eras) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Eras.ProtoReflect.Descriptor instead.
 func (*Eras) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{28}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Eras) GetHighest() uint32 {
@@ -3198,7 +3428,7 @@ type EndEra struct {
 
 func (x *EndEra) Reset() {
 	*x = EndEra{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[29]
+	mi := &file_clusterpb_cluster_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3210,7 +3440,7 @@ func (x *EndEra) String() string {
 func (*EndEra) ProtoMessage() {}
 
 func (x *EndEra) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[29]
+	mi := &file_clusterpb_cluster_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3223,7 +3453,7 @@ func (x *EndEra) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndEra.ProtoReflect.Descriptor instead.
 func (*EndEra) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{29}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *EndEra) GetGroup() uint64 {
@@ -3252,7 +3482,7 @@ type ChooseSurvivor struct {
 
 func (x *ChooseSurvivor) Reset() {
 	*x = ChooseSurvivor{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[30]
+	mi := &file_clusterpb_cluster_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3264,7 +3494,7 @@ func (x *ChooseSurvivor) String() string {
 func (*ChooseSurvivor) ProtoMessage() {}
 
 func (x *ChooseSurvivor) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[30]
+	mi := &file_clusterpb_cluster_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3277,7 +3507,7 @@ func (x *ChooseSurvivor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChooseSurvivor.ProtoReflect.Descriptor instead.
 func (*ChooseSurvivor) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{30}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ChooseSurvivor) GetGroup() uint64 {
@@ -3317,7 +3547,7 @@ type BeginEra struct {
 
 func (x *BeginEra) Reset() {
 	*x = BeginEra{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[31]
+	mi := &file_clusterpb_cluster_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3329,7 +3559,7 @@ func (x *BeginEra) String() string {
 func (*BeginEra) ProtoMessage() {}
 
 func (x *BeginEra) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[31]
+	mi := &file_clusterpb_cluster_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3342,7 +3572,7 @@ func (x *BeginEra) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginEra.ProtoReflect.Descriptor instead.
 func (*BeginEra) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{31}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *BeginEra) GetMap() *Delta {
@@ -3386,7 +3616,7 @@ type BackupEnd struct {
 
 func (x *BackupEnd) Reset() {
 	*x = BackupEnd{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[32]
+	mi := &file_clusterpb_cluster_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3398,7 +3628,7 @@ func (x *BackupEnd) String() string {
 func (*BackupEnd) ProtoMessage() {}
 
 func (x *BackupEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[32]
+	mi := &file_clusterpb_cluster_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3411,7 +3641,7 @@ func (x *BackupEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupEnd.ProtoReflect.Descriptor instead.
 func (*BackupEnd) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{32}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *BackupEnd) GetIndex() uint64 {
@@ -3453,7 +3683,7 @@ type Keepers struct {
 
 func (x *Keepers) Reset() {
 	*x = Keepers{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[33]
+	mi := &file_clusterpb_cluster_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3465,7 +3695,7 @@ func (x *Keepers) String() string {
 func (*Keepers) ProtoMessage() {}
 
 func (x *Keepers) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[33]
+	mi := &file_clusterpb_cluster_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3478,7 +3708,7 @@ func (x *Keepers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keepers.ProtoReflect.Descriptor instead.
 func (*Keepers) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{33}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Keepers) GetReachedAlone() uint64 {
@@ -3526,7 +3756,7 @@ type ChangeKeepers struct {
 
 func (x *ChangeKeepers) Reset() {
 	*x = ChangeKeepers{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[34]
+	mi := &file_clusterpb_cluster_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3538,7 +3768,7 @@ func (x *ChangeKeepers) String() string {
 func (*ChangeKeepers) ProtoMessage() {}
 
 func (x *ChangeKeepers) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[34]
+	mi := &file_clusterpb_cluster_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3551,7 +3781,7 @@ func (x *ChangeKeepers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeKeepers.ProtoReflect.Descriptor instead.
 func (*ChangeKeepers) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{34}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ChangeKeepers) GetChanges() []*KeepersChange {
@@ -3577,7 +3807,7 @@ type KeepersChange struct {
 
 func (x *KeepersChange) Reset() {
 	*x = KeepersChange{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[35]
+	mi := &file_clusterpb_cluster_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3589,7 +3819,7 @@ func (x *KeepersChange) String() string {
 func (*KeepersChange) ProtoMessage() {}
 
 func (x *KeepersChange) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[35]
+	mi := &file_clusterpb_cluster_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3602,7 +3832,7 @@ func (x *KeepersChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepersChange.ProtoReflect.Descriptor instead.
 func (*KeepersChange) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{35}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *KeepersChange) GetReachedAlone() uint64 {
@@ -3660,7 +3890,7 @@ type RaiseLevel struct {
 
 func (x *RaiseLevel) Reset() {
 	*x = RaiseLevel{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[36]
+	mi := &file_clusterpb_cluster_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3672,7 +3902,7 @@ func (x *RaiseLevel) String() string {
 func (*RaiseLevel) ProtoMessage() {}
 
 func (x *RaiseLevel) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[36]
+	mi := &file_clusterpb_cluster_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3685,7 +3915,7 @@ func (x *RaiseLevel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseLevel.ProtoReflect.Descriptor instead.
 func (*RaiseLevel) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{36}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *RaiseLevel) GetLevel() uint32 {
@@ -3713,7 +3943,7 @@ var File_clusterpb_cluster_proto protoreflect.FileDescriptor
 
 const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x17clusterpb/cluster.proto\x12\rvarve.cluster\x1a\x13varvepb/varve.proto\"\xc9\x05\n" +
+	"\x17clusterpb/cluster.proto\x12\rvarve.cluster\x1a\x13varvepb/varve.proto\"\xe0\x06\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -3745,7 +3975,26 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\rsetting_aside\x18\x19 \x01(\bR\fsettingAside\x12\x14\n" +
 	"\x05cores\x18( \x01(\rR\x05cores\x12\x12\n" +
 	"\x04cell\x18) \x01(\rR\x04cell\x12\x13\n" +
-	"\x04slow\x18\xdc\x01 \x01(\rR\x04slow\"\xb9\x01\n" +
+	"\x04slow\x18\xdc\x01 \x01(\rR\x04slow\x12(\n" +
+	"\x04room\x18\x91\x01 \x01(\v2\x13.varve.cluster.RoomR\x04room\x12=\n" +
+	"\vmaintenance\x18\x92\x01 \x01(\v2\x1a.varve.cluster.MaintenanceR\vmaintenance\x12,\n" +
+	"\x11maintenance_epoch\x18\x93\x01 \x01(\x06R\x10maintenanceEpoch\"k\n" +
+	"\x04Room\x12\x1d\n" +
+	"\n" +
+	"kept_bytes\x18\x01 \x01(\x06R\tkeptBytes\x12\x1d\n" +
+	"\n" +
+	"held_bytes\x18\x02 \x01(\x06R\theldBytes\x12%\n" +
+	"\x0ecapacity_bytes\x18\x03 \x01(\x06R\rcapacityBytes\"M\n" +
+	"\vMaintenance\x12\x1f\n" +
+	"\vduration_ms\x18\x01 \x01(\aR\n" +
+	"durationMs\x12\x1d\n" +
+	"\n" +
+	"until_unix\x18\x02 \x01(\aR\tuntilUnix\"}\n" +
+	"\bMaintain\x12\x14\n" +
+	"\x05nodes\x18\x01 \x03(\rR\x05nodes\x12<\n" +
+	"\vmaintenance\x18\x02 \x01(\v2\x1a.varve.cluster.MaintenanceR\vmaintenance\x12\x1d\n" +
+	"\n" +
+	"seen_epoch\x18\x03 \x01(\x04R\tseenEpoch\"\xb9\x01\n" +
 	"\x04Home\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
 	"\x05nodes\x18\x02 \x03(\rR\x05nodes\x12\x1a\n" +
@@ -3874,7 +4123,7 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\x11successors_marked\x18\xd1\x03 \x01(\bR\x10successorsMarked\x12'\n" +
 	"\x04eras\x18P \x01(\v2\x13.varve.cluster.ErasR\x04eras\x12!\n" +
 	"\fpromised_era\x18Q \x01(\rR\vpromisedEra\x121\n" +
-	"\x14keys_forgotten_epoch\x18\xaf\x01 \x01(\x04R\x12keysForgottenEpoch\"\xe3\a\n" +
+	"\x14keys_forgotten_epoch\x18\xaf\x01 \x01(\x04R\x12keysForgottenEpoch\"\x9b\b\n" +
 	"\aCommand\x12K\n" +
 	"\x10create_namespace\x18\x01 \x01(\v2\x1e.varve.cluster.CreateNamespaceH\x00R\x0fcreateNamespace\x12K\n" +
 	"\x10delete_namespace\x18\x02 \x01(\v2\x1e.varve.cluster.DeleteNamespaceH\x00R\x0fdeleteNamespace\x12)\n" +
@@ -3894,7 +4143,8 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\vreserve_era\x18\x8e\x02 \x01(\v2\x19.varve.cluster.ReserveEraH\x00R\n" +
 	"reserveEra\x12=\n" +
 	"\vraise_level\x18\xfb\x01 \x01(\v2\x19.varve.cluster.RaiseLevelH\x00R\n" +
-	"raiseLevel\x12\x1e\n" +
+	"raiseLevel\x126\n" +
+	"\bmaintain\x18\x91\x01 \x01(\v2\x17.varve.cluster.MaintainH\x00R\bmaintain\x12\x1e\n" +
 	"\n" +
 	"seen_epoch\x18\x86\x03 \x01(\x04R\tseenEpoch\x12\x1a\n" +
 	"\bnow_unix\x18\xaf\x01 \x01(\x03R\anowUnix\x12\x14\n" +
@@ -3906,7 +4156,7 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"seen_epoch\x18\x02 \x01(\x04R\tseenEpoch\x12-\n" +
 	"\x12former_incarnation\x18\x03 \x01(\rR\x11formerIncarnation\x12\"\n" +
 	"\foldest_level\x18\xfa\x01 \x01(\rR\voldestLevel\x12\"\n" +
-	"\fnewest_level\x18\xfb\x01 \x01(\rR\vnewestLevel\"\xd8\x05\n" +
+	"\fnewest_level\x18\xfb\x01 \x01(\rR\vnewestLevel\"\x82\x06\n" +
 	"\n" +
 	"UpdateNode\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12 \n" +
@@ -3930,7 +4180,8 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\rsetting_aside\x18\v \x01(\bH\tR\fsettingAside\x88\x01\x01\x12\x19\n" +
 	"\x05cores\x18\x14 \x01(\rH\n" +
 	"R\x05cores\x88\x01\x01\x12\x18\n" +
-	"\x04slow\x18\xdc\x01 \x01(\rH\vR\x04slow\x88\x01\x01B\a\n" +
+	"\x04slow\x18\xdc\x01 \x01(\rH\vR\x04slow\x88\x01\x01\x12(\n" +
+	"\x04room\x18\x91\x01 \x01(\v2\x13.varve.cluster.RoomR\x04roomB\a\n" +
 	"\x05_downB\n" +
 	"\n" +
 	"\b_addressB\r\n" +
@@ -4090,109 +4341,117 @@ func file_clusterpb_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_clusterpb_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_clusterpb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_clusterpb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_clusterpb_cluster_proto_goTypes = []any{
 	(Stage)(0),                  // 0: varve.cluster.Stage
 	(Act)(0),                    // 1: varve.cluster.Act
 	(Lack)(0),                   // 2: varve.cluster.Lack
 	(*Node)(nil),                // 3: varve.cluster.Node
-	(*Home)(nil),                // 4: varve.cluster.Home
-	(*LoadReport)(nil),          // 5: varve.cluster.LoadReport
-	(*Rate)(nil),                // 6: varve.cluster.Rate
-	(*Disk)(nil),                // 7: varve.cluster.Disk
-	(*Namespace)(nil),           // 8: varve.cluster.Namespace
-	(*ReplicaSet)(nil),          // 9: varve.cluster.ReplicaSet
-	(*Replica)(nil),             // 10: varve.cluster.Replica
-	(*Tombstone)(nil),           // 11: varve.cluster.Tombstone
-	(*FreedName)(nil),           // 12: varve.cluster.FreedName
-	(*UnfinishedMirror)(nil),    // 13: varve.cluster.UnfinishedMirror
-	(*ReserveEra)(nil),          // 14: varve.cluster.ReserveEra
-	(*RestClock)(nil),           // 15: varve.cluster.RestClock
-	(*Key)(nil),                 // 16: varve.cluster.Key
-	(*Secret)(nil),              // 17: varve.cluster.Secret
-	(*Share)(nil),               // 18: varve.cluster.Share
-	(*Delta)(nil),               // 19: varve.cluster.Delta
-	(*Command)(nil),             // 20: varve.cluster.Command
-	(*Join)(nil),                // 21: varve.cluster.Join
-	(*UpdateNode)(nil),          // 22: varve.cluster.UpdateNode
-	(*RemoveNode)(nil),          // 23: varve.cluster.RemoveNode
-	(*ChangeReplicas)(nil),      // 24: varve.cluster.ChangeReplicas
-	(*ReplicaChange)(nil),       // 25: varve.cluster.ReplicaChange
-	(*CreateNamespace)(nil),     // 26: varve.cluster.CreateNamespace
-	(*BindCall)(nil),            // 27: varve.cluster.BindCall
-	(*BoundCall)(nil),           // 28: varve.cluster.BoundCall
-	(*DeleteNamespace)(nil),     // 29: varve.cluster.DeleteNamespace
-	(*Result)(nil),              // 30: varve.cluster.Result
-	(*Eras)(nil),                // 31: varve.cluster.Eras
-	(*EndEra)(nil),              // 32: varve.cluster.EndEra
-	(*ChooseSurvivor)(nil),      // 33: varve.cluster.ChooseSurvivor
-	(*BeginEra)(nil),            // 34: varve.cluster.BeginEra
-	(*BackupEnd)(nil),           // 35: varve.cluster.BackupEnd
-	(*Keepers)(nil),             // 36: varve.cluster.Keepers
-	(*ChangeKeepers)(nil),       // 37: varve.cluster.ChangeKeepers
-	(*KeepersChange)(nil),       // 38: varve.cluster.KeepersChange
-	(*RaiseLevel)(nil),          // 39: varve.cluster.RaiseLevel
-	(*varvepb.Settings)(nil),    // 40: varve.v1.Settings
-	(*varvepb.Grant)(nil),       // 41: varve.v1.Grant
-	(*varvepb.Publication)(nil), // 42: varve.v1.Publication
-	(*varvepb.Error)(nil),       // 43: varve.v1.Error
+	(*Room)(nil),                // 4: varve.cluster.Room
+	(*Maintenance)(nil),         // 5: varve.cluster.Maintenance
+	(*Maintain)(nil),            // 6: varve.cluster.Maintain
+	(*Home)(nil),                // 7: varve.cluster.Home
+	(*LoadReport)(nil),          // 8: varve.cluster.LoadReport
+	(*Rate)(nil),                // 9: varve.cluster.Rate
+	(*Disk)(nil),                // 10: varve.cluster.Disk
+	(*Namespace)(nil),           // 11: varve.cluster.Namespace
+	(*ReplicaSet)(nil),          // 12: varve.cluster.ReplicaSet
+	(*Replica)(nil),             // 13: varve.cluster.Replica
+	(*Tombstone)(nil),           // 14: varve.cluster.Tombstone
+	(*FreedName)(nil),           // 15: varve.cluster.FreedName
+	(*UnfinishedMirror)(nil),    // 16: varve.cluster.UnfinishedMirror
+	(*ReserveEra)(nil),          // 17: varve.cluster.ReserveEra
+	(*RestClock)(nil),           // 18: varve.cluster.RestClock
+	(*Key)(nil),                 // 19: varve.cluster.Key
+	(*Secret)(nil),              // 20: varve.cluster.Secret
+	(*Share)(nil),               // 21: varve.cluster.Share
+	(*Delta)(nil),               // 22: varve.cluster.Delta
+	(*Command)(nil),             // 23: varve.cluster.Command
+	(*Join)(nil),                // 24: varve.cluster.Join
+	(*UpdateNode)(nil),          // 25: varve.cluster.UpdateNode
+	(*RemoveNode)(nil),          // 26: varve.cluster.RemoveNode
+	(*ChangeReplicas)(nil),      // 27: varve.cluster.ChangeReplicas
+	(*ReplicaChange)(nil),       // 28: varve.cluster.ReplicaChange
+	(*CreateNamespace)(nil),     // 29: varve.cluster.CreateNamespace
+	(*BindCall)(nil),            // 30: varve.cluster.BindCall
+	(*BoundCall)(nil),           // 31: varve.cluster.BoundCall
+	(*DeleteNamespace)(nil),     // 32: varve.cluster.DeleteNamespace
+	(*Result)(nil),              // 33: varve.cluster.Result
+	(*Eras)(nil),                // 34: varve.cluster.Eras
+	(*EndEra)(nil),              // 35: varve.cluster.EndEra
+	(*ChooseSurvivor)(nil),      // 36: varve.cluster.ChooseSurvivor
+	(*BeginEra)(nil),            // 37: varve.cluster.BeginEra
+	(*BackupEnd)(nil),           // 38: varve.cluster.BackupEnd
+	(*Keepers)(nil),             // 39: varve.cluster.Keepers
+	(*ChangeKeepers)(nil),       // 40: varve.cluster.ChangeKeepers
+	(*KeepersChange)(nil),       // 41: varve.cluster.KeepersChange
+	(*RaiseLevel)(nil),          // 42: varve.cluster.RaiseLevel
+	(*varvepb.Settings)(nil),    // 43: varve.v1.Settings
+	(*varvepb.Grant)(nil),       // 44: varve.v1.Grant
+	(*varvepb.Publication)(nil), // 45: varve.v1.Publication
+	(*varvepb.Error)(nil),       // 46: varve.v1.Error
 }
 var file_clusterpb_cluster_proto_depIdxs = []int32{
-	6,  // 0: varve.cluster.LoadReport.rates:type_name -> varve.cluster.Rate
-	40, // 1: varve.cluster.Namespace.first_settings:type_name -> varve.v1.Settings
-	11, // 2: varve.cluster.Namespace.tombstone:type_name -> varve.cluster.Tombstone
-	9,  // 3: varve.cluster.Namespace.replica_set:type_name -> varve.cluster.ReplicaSet
-	36, // 4: varve.cluster.Namespace.keepers:type_name -> varve.cluster.Keepers
-	10, // 5: varve.cluster.ReplicaSet.replicas:type_name -> varve.cluster.Replica
-	0,  // 6: varve.cluster.Replica.stage:type_name -> varve.cluster.Stage
-	35, // 7: varve.cluster.Replica.backup:type_name -> varve.cluster.BackupEnd
-	13, // 8: varve.cluster.FreedName.mirror:type_name -> varve.cluster.UnfinishedMirror
-	41, // 9: varve.cluster.Key.grants:type_name -> varve.v1.Grant
-	41, // 10: varve.cluster.Key.limited_grants:type_name -> varve.v1.Grant
-	17, // 11: varve.cluster.Key.secret:type_name -> varve.cluster.Secret
-	17, // 12: varve.cluster.Key.previous_secret:type_name -> varve.cluster.Secret
-	18, // 13: varve.cluster.Key.share:type_name -> varve.cluster.Share
-	42, // 14: varve.cluster.Key.publication:type_name -> varve.v1.Publication
-	3,  // 15: varve.cluster.Delta.nodes:type_name -> varve.cluster.Node
-	8,  // 16: varve.cluster.Delta.namespaces:type_name -> varve.cluster.Namespace
-	9,  // 17: varve.cluster.Delta.root_replica_set:type_name -> varve.cluster.ReplicaSet
-	16, // 18: varve.cluster.Delta.keys:type_name -> varve.cluster.Key
-	4,  // 19: varve.cluster.Delta.homes:type_name -> varve.cluster.Home
-	15, // 20: varve.cluster.Delta.rest_clock:type_name -> varve.cluster.RestClock
-	31, // 21: varve.cluster.Delta.eras:type_name -> varve.cluster.Eras
-	26, // 22: varve.cluster.Command.create_namespace:type_name -> varve.cluster.CreateNamespace
-	29, // 23: varve.cluster.Command.delete_namespace:type_name -> varve.cluster.DeleteNamespace
-	21, // 24: varve.cluster.Command.join:type_name -> varve.cluster.Join
-	22, // 25: varve.cluster.Command.update_node:type_name -> varve.cluster.UpdateNode
-	23, // 26: varve.cluster.Command.remove_node:type_name -> varve.cluster.RemoveNode
-	24, // 27: varve.cluster.Command.changeReplicas:type_name -> varve.cluster.ChangeReplicas
-	16, // 28: varve.cluster.Command.put_key:type_name -> varve.cluster.Key
-	27, // 29: varve.cluster.Command.bind_call:type_name -> varve.cluster.BindCall
-	32, // 30: varve.cluster.Command.end_era:type_name -> varve.cluster.EndEra
-	33, // 31: varve.cluster.Command.choose_survivor:type_name -> varve.cluster.ChooseSurvivor
-	34, // 32: varve.cluster.Command.begin_era:type_name -> varve.cluster.BeginEra
-	37, // 33: varve.cluster.Command.change_keepers:type_name -> varve.cluster.ChangeKeepers
-	14, // 34: varve.cluster.Command.reserve_era:type_name -> varve.cluster.ReserveEra
-	39, // 35: varve.cluster.Command.raise_level:type_name -> varve.cluster.RaiseLevel
-	3,  // 36: varve.cluster.Join.node:type_name -> varve.cluster.Node
-	23, // 37: varve.cluster.RemoveNode.others:type_name -> varve.cluster.RemoveNode
-	25, // 38: varve.cluster.ChangeReplicas.changes:type_name -> varve.cluster.ReplicaChange
-	4,  // 39: varve.cluster.ChangeReplicas.homes:type_name -> varve.cluster.Home
-	1,  // 40: varve.cluster.ReplicaChange.act:type_name -> varve.cluster.Act
-	40, // 41: varve.cluster.CreateNamespace.settings:type_name -> varve.v1.Settings
-	11, // 42: varve.cluster.DeleteNamespace.tombstone:type_name -> varve.cluster.Tombstone
-	43, // 43: varve.cluster.Result.error:type_name -> varve.v1.Error
-	7,  // 44: varve.cluster.Result.disk:type_name -> varve.cluster.Disk
-	35, // 45: varve.cluster.ChooseSurvivor.backup:type_name -> varve.cluster.BackupEnd
-	19, // 46: varve.cluster.BeginEra.map:type_name -> varve.cluster.Delta
-	2,  // 47: varve.cluster.Keepers.lack:type_name -> varve.cluster.Lack
-	38, // 48: varve.cluster.ChangeKeepers.changes:type_name -> varve.cluster.KeepersChange
-	2,  // 49: varve.cluster.KeepersChange.lack:type_name -> varve.cluster.Lack
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	4,  // 0: varve.cluster.Node.room:type_name -> varve.cluster.Room
+	5,  // 1: varve.cluster.Node.maintenance:type_name -> varve.cluster.Maintenance
+	5,  // 2: varve.cluster.Maintain.maintenance:type_name -> varve.cluster.Maintenance
+	9,  // 3: varve.cluster.LoadReport.rates:type_name -> varve.cluster.Rate
+	43, // 4: varve.cluster.Namespace.first_settings:type_name -> varve.v1.Settings
+	14, // 5: varve.cluster.Namespace.tombstone:type_name -> varve.cluster.Tombstone
+	12, // 6: varve.cluster.Namespace.replica_set:type_name -> varve.cluster.ReplicaSet
+	39, // 7: varve.cluster.Namespace.keepers:type_name -> varve.cluster.Keepers
+	13, // 8: varve.cluster.ReplicaSet.replicas:type_name -> varve.cluster.Replica
+	0,  // 9: varve.cluster.Replica.stage:type_name -> varve.cluster.Stage
+	38, // 10: varve.cluster.Replica.backup:type_name -> varve.cluster.BackupEnd
+	16, // 11: varve.cluster.FreedName.mirror:type_name -> varve.cluster.UnfinishedMirror
+	44, // 12: varve.cluster.Key.grants:type_name -> varve.v1.Grant
+	44, // 13: varve.cluster.Key.limited_grants:type_name -> varve.v1.Grant
+	20, // 14: varve.cluster.Key.secret:type_name -> varve.cluster.Secret
+	20, // 15: varve.cluster.Key.previous_secret:type_name -> varve.cluster.Secret
+	21, // 16: varve.cluster.Key.share:type_name -> varve.cluster.Share
+	45, // 17: varve.cluster.Key.publication:type_name -> varve.v1.Publication
+	3,  // 18: varve.cluster.Delta.nodes:type_name -> varve.cluster.Node
+	11, // 19: varve.cluster.Delta.namespaces:type_name -> varve.cluster.Namespace
+	12, // 20: varve.cluster.Delta.root_replica_set:type_name -> varve.cluster.ReplicaSet
+	19, // 21: varve.cluster.Delta.keys:type_name -> varve.cluster.Key
+	7,  // 22: varve.cluster.Delta.homes:type_name -> varve.cluster.Home
+	18, // 23: varve.cluster.Delta.rest_clock:type_name -> varve.cluster.RestClock
+	34, // 24: varve.cluster.Delta.eras:type_name -> varve.cluster.Eras
+	29, // 25: varve.cluster.Command.create_namespace:type_name -> varve.cluster.CreateNamespace
+	32, // 26: varve.cluster.Command.delete_namespace:type_name -> varve.cluster.DeleteNamespace
+	24, // 27: varve.cluster.Command.join:type_name -> varve.cluster.Join
+	25, // 28: varve.cluster.Command.update_node:type_name -> varve.cluster.UpdateNode
+	26, // 29: varve.cluster.Command.remove_node:type_name -> varve.cluster.RemoveNode
+	27, // 30: varve.cluster.Command.changeReplicas:type_name -> varve.cluster.ChangeReplicas
+	19, // 31: varve.cluster.Command.put_key:type_name -> varve.cluster.Key
+	30, // 32: varve.cluster.Command.bind_call:type_name -> varve.cluster.BindCall
+	35, // 33: varve.cluster.Command.end_era:type_name -> varve.cluster.EndEra
+	36, // 34: varve.cluster.Command.choose_survivor:type_name -> varve.cluster.ChooseSurvivor
+	37, // 35: varve.cluster.Command.begin_era:type_name -> varve.cluster.BeginEra
+	40, // 36: varve.cluster.Command.change_keepers:type_name -> varve.cluster.ChangeKeepers
+	17, // 37: varve.cluster.Command.reserve_era:type_name -> varve.cluster.ReserveEra
+	42, // 38: varve.cluster.Command.raise_level:type_name -> varve.cluster.RaiseLevel
+	6,  // 39: varve.cluster.Command.maintain:type_name -> varve.cluster.Maintain
+	3,  // 40: varve.cluster.Join.node:type_name -> varve.cluster.Node
+	4,  // 41: varve.cluster.UpdateNode.room:type_name -> varve.cluster.Room
+	26, // 42: varve.cluster.RemoveNode.others:type_name -> varve.cluster.RemoveNode
+	28, // 43: varve.cluster.ChangeReplicas.changes:type_name -> varve.cluster.ReplicaChange
+	7,  // 44: varve.cluster.ChangeReplicas.homes:type_name -> varve.cluster.Home
+	1,  // 45: varve.cluster.ReplicaChange.act:type_name -> varve.cluster.Act
+	43, // 46: varve.cluster.CreateNamespace.settings:type_name -> varve.v1.Settings
+	14, // 47: varve.cluster.DeleteNamespace.tombstone:type_name -> varve.cluster.Tombstone
+	46, // 48: varve.cluster.Result.error:type_name -> varve.v1.Error
+	10, // 49: varve.cluster.Result.disk:type_name -> varve.cluster.Disk
+	38, // 50: varve.cluster.ChooseSurvivor.backup:type_name -> varve.cluster.BackupEnd
+	22, // 51: varve.cluster.BeginEra.map:type_name -> varve.cluster.Delta
+	2,  // 52: varve.cluster.Keepers.lack:type_name -> varve.cluster.Lack
+	41, // 53: varve.cluster.ChangeKeepers.changes:type_name -> varve.cluster.KeepersChange
+	2,  // 54: varve.cluster.KeepersChange.lack:type_name -> varve.cluster.Lack
+	55, // [55:55] is the sub-list for method output_type
+	55, // [55:55] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_cluster_proto_init() }
@@ -4200,7 +4459,7 @@ func file_clusterpb_cluster_proto_init() {
 	if File_clusterpb_cluster_proto != nil {
 		return
 	}
-	file_clusterpb_cluster_proto_msgTypes[17].OneofWrappers = []any{
+	file_clusterpb_cluster_proto_msgTypes[20].OneofWrappers = []any{
 		(*Command_CreateNamespace)(nil),
 		(*Command_DeleteNamespace)(nil),
 		(*Command_Join)(nil),
@@ -4216,16 +4475,17 @@ func file_clusterpb_cluster_proto_init() {
 		(*Command_ChangeKeepers)(nil),
 		(*Command_ReserveEra)(nil),
 		(*Command_RaiseLevel)(nil),
+		(*Command_Maintain)(nil),
 	}
-	file_clusterpb_cluster_proto_msgTypes[19].OneofWrappers = []any{}
-	file_clusterpb_cluster_proto_msgTypes[25].OneofWrappers = []any{}
+	file_clusterpb_cluster_proto_msgTypes[22].OneofWrappers = []any{}
+	file_clusterpb_cluster_proto_msgTypes[28].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_clusterpb_cluster_proto_rawDesc), len(file_clusterpb_cluster_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   37,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -13289,7 +13289,7 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\x04NONE\x10\x00\x12\b\n" +
 	"\x04READ\x10\x01\x12\t\n" +
 	"\x05WRITE\x10\x02\x12\t\n" +
-	"\x05ADMIN\x10\x032\xd5\x1b\n" +
+	"\x05ADMIN\x10\x032\xa7\x1c\n" +
 	"\x05Varve\x125\n" +
 	"\x04Init\x12\x15.varve.v1.InitRequest\x1a\x16.varve.v1.InitResponse\x12;\n" +
 	"\x06Status\x12\x17.varve.v1.StatusRequest\x1a\x18.varve.v1.StatusResponse\x12D\n" +
@@ -13298,7 +13298,8 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\bGetDrain\x12\x19.varve.v1.GetDrainRequest\x1a\x0f.varve.v1.Drain\x12G\n" +
 	"\n" +
 	"RemoveNode\x12\x1b.varve.v1.RemoveNodeRequest\x1a\x1c.varve.v1.RemoveNodeResponse\x12A\n" +
-	"\bOkToStop\x12\x19.varve.v1.OkToStopRequest\x1a\x1a.varve.v1.OkToStopResponse\x12<\n" +
+	"\bOkToStop\x12\x19.varve.v1.OkToStopRequest\x1a\x1a.varve.v1.OkToStopResponse\x12P\n" +
+	"\rMaintainNodes\x12\x1e.varve.v1.MaintainNodesRequest\x1a\x1f.varve.v1.MaintainNodesResponse\x12<\n" +
 	"\n" +
 	"GetUpgrade\x12\x1b.varve.v1.GetUpgradeRequest\x1a\x11.varve.v1.Upgrade\x12B\n" +
 	"\rFinishUpgrade\x12\x1e.varve.v1.FinishUpgradeRequest\x1a\x11.varve.v1.Upgrade\x12Y\n" +
@@ -13671,105 +13672,107 @@ var file_varvepb_varve_proto_depIdxs = []int32{
 	53,  // 136: varve.v1.Varve.GetDrain:input_type -> varve.v1.GetDrainRequest
 	55,  // 137: varve.v1.Varve.RemoveNode:input_type -> varve.v1.RemoveNodeRequest
 	63,  // 138: varve.v1.Varve.OkToStop:input_type -> varve.v1.OkToStopRequest
-	156, // 139: varve.v1.Varve.GetUpgrade:input_type -> varve.v1.GetUpgradeRequest
-	157, // 140: varve.v1.Varve.FinishUpgrade:input_type -> varve.v1.FinishUpgradeRequest
-	59,  // 141: varve.v1.Varve.RecoverNamespace:input_type -> varve.v1.RecoverNamespaceRequest
-	61,  // 142: varve.v1.Varve.RecoverRoot:input_type -> varve.v1.RecoverRootRequest
-	15,  // 143: varve.v1.Varve.CreateKey:input_type -> varve.v1.CreateKeyRequest
-	16,  // 144: varve.v1.Varve.UpdateKey:input_type -> varve.v1.UpdateKeyRequest
-	17,  // 145: varve.v1.Varve.RevokeKey:input_type -> varve.v1.RevokeKeyRequest
-	18,  // 146: varve.v1.Varve.ListKeys:input_type -> varve.v1.ListKeysRequest
-	20,  // 147: varve.v1.Varve.SetPublic:input_type -> varve.v1.SetPublicRequest
-	22,  // 148: varve.v1.Varve.RotateKey:input_type -> varve.v1.RotateKeyRequest
-	23,  // 149: varve.v1.Varve.RotateToken:input_type -> varve.v1.RotateTokenRequest
-	25,  // 150: varve.v1.Varve.CreateShare:input_type -> varve.v1.CreateShareRequest
-	26,  // 151: varve.v1.Varve.ListShares:input_type -> varve.v1.ListSharesRequest
-	27,  // 152: varve.v1.Varve.RevokeShare:input_type -> varve.v1.RevokeShareRequest
-	30,  // 153: varve.v1.Varve.PublishSnapshot:input_type -> varve.v1.PublishSnapshotRequest
-	31,  // 154: varve.v1.Varve.UnpublishSnapshot:input_type -> varve.v1.UnpublishSnapshotRequest
-	33,  // 155: varve.v1.Varve.ListPublications:input_type -> varve.v1.ListPublicationsRequest
-	70,  // 156: varve.v1.Varve.CreateNamespace:input_type -> varve.v1.CreateNamespaceRequest
-	71,  // 157: varve.v1.Varve.GetNamespace:input_type -> varve.v1.GetNamespaceRequest
-	72,  // 158: varve.v1.Varve.ListNamespaces:input_type -> varve.v1.ListNamespacesRequest
-	74,  // 159: varve.v1.Varve.UpdateNamespace:input_type -> varve.v1.UpdateNamespaceRequest
-	75,  // 160: varve.v1.Varve.DeleteNamespace:input_type -> varve.v1.DeleteNamespaceRequest
-	84,  // 161: varve.v1.Varve.Commit:input_type -> varve.v1.CommitRequest
-	86,  // 162: varve.v1.Varve.Settle:input_type -> varve.v1.SettleRequest
-	87,  // 163: varve.v1.Varve.Stat:input_type -> varve.v1.StatRequest
-	91,  // 164: varve.v1.Varve.List:input_type -> varve.v1.ListRequest
-	93,  // 165: varve.v1.Varve.ReadFiles:input_type -> varve.v1.ReadFilesRequest
-	101, // 166: varve.v1.Varve.Log:input_type -> varve.v1.LogRequest
-	109, // 167: varve.v1.Varve.Watch:input_type -> varve.v1.WatchRequest
-	112, // 168: varve.v1.Varve.Diff:input_type -> varve.v1.DiffRequest
-	105, // 169: varve.v1.Varve.MeasureHistory:input_type -> varve.v1.MeasureHistoryRequest
-	116, // 170: varve.v1.Varve.FindBlocks:input_type -> varve.v1.FindBlocksRequest
-	125, // 171: varve.v1.Varve.Audit:input_type -> varve.v1.AuditRequest
-	10,  // 172: varve.v1.Varve.ListLost:input_type -> varve.v1.ListLostRequest
-	118, // 173: varve.v1.Varve.BeginTransaction:input_type -> varve.v1.BeginTransactionRequest
-	119, // 174: varve.v1.Varve.CommitTransaction:input_type -> varve.v1.CommitTransactionRequest
-	120, // 175: varve.v1.Varve.AbortTransaction:input_type -> varve.v1.TransactionRequest
-	120, // 176: varve.v1.Varve.RenewTransaction:input_type -> varve.v1.TransactionRequest
-	122, // 177: varve.v1.Varve.ListTransactions:input_type -> varve.v1.ListTransactionsRequest
-	96,  // 178: varve.v1.Varve.CreateSnapshot:input_type -> varve.v1.CreateSnapshotRequest
-	97,  // 179: varve.v1.Varve.DeleteSnapshot:input_type -> varve.v1.DeleteSnapshotRequest
-	98,  // 180: varve.v1.Varve.ListSnapshots:input_type -> varve.v1.ListSnapshotsRequest
-	127, // 181: varve.v1.Varve.Feed:input_type -> varve.v1.FeedRequest
-	130, // 182: varve.v1.Varve.FeedKeys:input_type -> varve.v1.FeedKeysRequest
-	148, // 183: varve.v1.Varve.Import:input_type -> varve.v1.ImportRequest
-	9,   // 184: varve.v1.Varve.Init:output_type -> varve.v1.InitResponse
-	36,  // 185: varve.v1.Varve.Status:output_type -> varve.v1.StatusResponse
-	51,  // 186: varve.v1.Varve.ListNodes:output_type -> varve.v1.ListNodesResponse
-	49,  // 187: varve.v1.Varve.DrainNode:output_type -> varve.v1.Node
-	54,  // 188: varve.v1.Varve.GetDrain:output_type -> varve.v1.Drain
-	57,  // 189: varve.v1.Varve.RemoveNode:output_type -> varve.v1.RemoveNodeResponse
-	64,  // 190: varve.v1.Varve.OkToStop:output_type -> varve.v1.OkToStopResponse
-	158, // 191: varve.v1.Varve.GetUpgrade:output_type -> varve.v1.Upgrade
-	158, // 192: varve.v1.Varve.FinishUpgrade:output_type -> varve.v1.Upgrade
-	60,  // 193: varve.v1.Varve.RecoverNamespace:output_type -> varve.v1.RecoverNamespaceResponse
-	62,  // 194: varve.v1.Varve.RecoverRoot:output_type -> varve.v1.RecoverRootResponse
-	14,  // 195: varve.v1.Varve.CreateKey:output_type -> varve.v1.Key
-	14,  // 196: varve.v1.Varve.UpdateKey:output_type -> varve.v1.Key
-	14,  // 197: varve.v1.Varve.RevokeKey:output_type -> varve.v1.Key
-	19,  // 198: varve.v1.Varve.ListKeys:output_type -> varve.v1.ListKeysResponse
-	21,  // 199: varve.v1.Varve.SetPublic:output_type -> varve.v1.SetPublicResponse
-	14,  // 200: varve.v1.Varve.RotateKey:output_type -> varve.v1.Key
-	24,  // 201: varve.v1.Varve.RotateToken:output_type -> varve.v1.TokenRotation
-	14,  // 202: varve.v1.Varve.CreateShare:output_type -> varve.v1.Key
-	19,  // 203: varve.v1.Varve.ListShares:output_type -> varve.v1.ListKeysResponse
-	14,  // 204: varve.v1.Varve.RevokeShare:output_type -> varve.v1.Key
-	29,  // 205: varve.v1.Varve.PublishSnapshot:output_type -> varve.v1.Publication
-	32,  // 206: varve.v1.Varve.UnpublishSnapshot:output_type -> varve.v1.UnpublishSnapshotResponse
-	34,  // 207: varve.v1.Varve.ListPublications:output_type -> varve.v1.ListPublicationsResponse
-	69,  // 208: varve.v1.Varve.CreateNamespace:output_type -> varve.v1.Namespace
-	69,  // 209: varve.v1.Varve.GetNamespace:output_type -> varve.v1.Namespace
-	73,  // 210: varve.v1.Varve.ListNamespaces:output_type -> varve.v1.ListNamespacesResponse
-	69,  // 211: varve.v1.Varve.UpdateNamespace:output_type -> varve.v1.Namespace
-	76,  // 212: varve.v1.Varve.DeleteNamespace:output_type -> varve.v1.DeleteNamespaceResponse
-	7,   // 213: varve.v1.Varve.Commit:output_type -> varve.v1.Outcome
-	7,   // 214: varve.v1.Varve.Settle:output_type -> varve.v1.Outcome
-	88,  // 215: varve.v1.Varve.Stat:output_type -> varve.v1.StatResponse
-	92,  // 216: varve.v1.Varve.List:output_type -> varve.v1.ListResponse
-	94,  // 217: varve.v1.Varve.ReadFiles:output_type -> varve.v1.ReadFilesResponse
-	102, // 218: varve.v1.Varve.Log:output_type -> varve.v1.LogResponse
-	110, // 219: varve.v1.Varve.Watch:output_type -> varve.v1.WatchResponse
-	113, // 220: varve.v1.Varve.Diff:output_type -> varve.v1.DiffResponse
-	106, // 221: varve.v1.Varve.MeasureHistory:output_type -> varve.v1.MeasureHistoryResponse
-	117, // 222: varve.v1.Varve.FindBlocks:output_type -> varve.v1.FindBlocksResponse
-	126, // 223: varve.v1.Varve.Audit:output_type -> varve.v1.AuditResponse
-	11,  // 224: varve.v1.Varve.ListLost:output_type -> varve.v1.ListLostResponse
-	7,   // 225: varve.v1.Varve.BeginTransaction:output_type -> varve.v1.Outcome
-	7,   // 226: varve.v1.Varve.CommitTransaction:output_type -> varve.v1.Outcome
-	121, // 227: varve.v1.Varve.AbortTransaction:output_type -> varve.v1.AbortTransactionResponse
-	124, // 228: varve.v1.Varve.RenewTransaction:output_type -> varve.v1.Transaction
-	123, // 229: varve.v1.Varve.ListTransactions:output_type -> varve.v1.ListTransactionsResponse
-	7,   // 230: varve.v1.Varve.CreateSnapshot:output_type -> varve.v1.Outcome
-	7,   // 231: varve.v1.Varve.DeleteSnapshot:output_type -> varve.v1.Outcome
-	99,  // 232: varve.v1.Varve.ListSnapshots:output_type -> varve.v1.ListSnapshotsResponse
-	128, // 233: varve.v1.Varve.Feed:output_type -> varve.v1.FeedResponse
-	131, // 234: varve.v1.Varve.FeedKeys:output_type -> varve.v1.UsedKeys
-	7,   // 235: varve.v1.Varve.Import:output_type -> varve.v1.Outcome
-	184, // [184:236] is the sub-list for method output_type
-	132, // [132:184] is the sub-list for method input_type
+	65,  // 139: varve.v1.Varve.MaintainNodes:input_type -> varve.v1.MaintainNodesRequest
+	156, // 140: varve.v1.Varve.GetUpgrade:input_type -> varve.v1.GetUpgradeRequest
+	157, // 141: varve.v1.Varve.FinishUpgrade:input_type -> varve.v1.FinishUpgradeRequest
+	59,  // 142: varve.v1.Varve.RecoverNamespace:input_type -> varve.v1.RecoverNamespaceRequest
+	61,  // 143: varve.v1.Varve.RecoverRoot:input_type -> varve.v1.RecoverRootRequest
+	15,  // 144: varve.v1.Varve.CreateKey:input_type -> varve.v1.CreateKeyRequest
+	16,  // 145: varve.v1.Varve.UpdateKey:input_type -> varve.v1.UpdateKeyRequest
+	17,  // 146: varve.v1.Varve.RevokeKey:input_type -> varve.v1.RevokeKeyRequest
+	18,  // 147: varve.v1.Varve.ListKeys:input_type -> varve.v1.ListKeysRequest
+	20,  // 148: varve.v1.Varve.SetPublic:input_type -> varve.v1.SetPublicRequest
+	22,  // 149: varve.v1.Varve.RotateKey:input_type -> varve.v1.RotateKeyRequest
+	23,  // 150: varve.v1.Varve.RotateToken:input_type -> varve.v1.RotateTokenRequest
+	25,  // 151: varve.v1.Varve.CreateShare:input_type -> varve.v1.CreateShareRequest
+	26,  // 152: varve.v1.Varve.ListShares:input_type -> varve.v1.ListSharesRequest
+	27,  // 153: varve.v1.Varve.RevokeShare:input_type -> varve.v1.RevokeShareRequest
+	30,  // 154: varve.v1.Varve.PublishSnapshot:input_type -> varve.v1.PublishSnapshotRequest
+	31,  // 155: varve.v1.Varve.UnpublishSnapshot:input_type -> varve.v1.UnpublishSnapshotRequest
+	33,  // 156: varve.v1.Varve.ListPublications:input_type -> varve.v1.ListPublicationsRequest
+	70,  // 157: varve.v1.Varve.CreateNamespace:input_type -> varve.v1.CreateNamespaceRequest
+	71,  // 158: varve.v1.Varve.GetNamespace:input_type -> varve.v1.GetNamespaceRequest
+	72,  // 159: varve.v1.Varve.ListNamespaces:input_type -> varve.v1.ListNamespacesRequest
+	74,  // 160: varve.v1.Varve.UpdateNamespace:input_type -> varve.v1.UpdateNamespaceRequest
+	75,  // 161: varve.v1.Varve.DeleteNamespace:input_type -> varve.v1.DeleteNamespaceRequest
+	84,  // 162: varve.v1.Varve.Commit:input_type -> varve.v1.CommitRequest
+	86,  // 163: varve.v1.Varve.Settle:input_type -> varve.v1.SettleRequest
+	87,  // 164: varve.v1.Varve.Stat:input_type -> varve.v1.StatRequest
+	91,  // 165: varve.v1.Varve.List:input_type -> varve.v1.ListRequest
+	93,  // 166: varve.v1.Varve.ReadFiles:input_type -> varve.v1.ReadFilesRequest
+	101, // 167: varve.v1.Varve.Log:input_type -> varve.v1.LogRequest
+	109, // 168: varve.v1.Varve.Watch:input_type -> varve.v1.WatchRequest
+	112, // 169: varve.v1.Varve.Diff:input_type -> varve.v1.DiffRequest
+	105, // 170: varve.v1.Varve.MeasureHistory:input_type -> varve.v1.MeasureHistoryRequest
+	116, // 171: varve.v1.Varve.FindBlocks:input_type -> varve.v1.FindBlocksRequest
+	125, // 172: varve.v1.Varve.Audit:input_type -> varve.v1.AuditRequest
+	10,  // 173: varve.v1.Varve.ListLost:input_type -> varve.v1.ListLostRequest
+	118, // 174: varve.v1.Varve.BeginTransaction:input_type -> varve.v1.BeginTransactionRequest
+	119, // 175: varve.v1.Varve.CommitTransaction:input_type -> varve.v1.CommitTransactionRequest
+	120, // 176: varve.v1.Varve.AbortTransaction:input_type -> varve.v1.TransactionRequest
+	120, // 177: varve.v1.Varve.RenewTransaction:input_type -> varve.v1.TransactionRequest
+	122, // 178: varve.v1.Varve.ListTransactions:input_type -> varve.v1.ListTransactionsRequest
+	96,  // 179: varve.v1.Varve.CreateSnapshot:input_type -> varve.v1.CreateSnapshotRequest
+	97,  // 180: varve.v1.Varve.DeleteSnapshot:input_type -> varve.v1.DeleteSnapshotRequest
+	98,  // 181: varve.v1.Varve.ListSnapshots:input_type -> varve.v1.ListSnapshotsRequest
+	127, // 182: varve.v1.Varve.Feed:input_type -> varve.v1.FeedRequest
+	130, // 183: varve.v1.Varve.FeedKeys:input_type -> varve.v1.FeedKeysRequest
+	148, // 184: varve.v1.Varve.Import:input_type -> varve.v1.ImportRequest
+	9,   // 185: varve.v1.Varve.Init:output_type -> varve.v1.InitResponse
+	36,  // 186: varve.v1.Varve.Status:output_type -> varve.v1.StatusResponse
+	51,  // 187: varve.v1.Varve.ListNodes:output_type -> varve.v1.ListNodesResponse
+	49,  // 188: varve.v1.Varve.DrainNode:output_type -> varve.v1.Node
+	54,  // 189: varve.v1.Varve.GetDrain:output_type -> varve.v1.Drain
+	57,  // 190: varve.v1.Varve.RemoveNode:output_type -> varve.v1.RemoveNodeResponse
+	64,  // 191: varve.v1.Varve.OkToStop:output_type -> varve.v1.OkToStopResponse
+	66,  // 192: varve.v1.Varve.MaintainNodes:output_type -> varve.v1.MaintainNodesResponse
+	158, // 193: varve.v1.Varve.GetUpgrade:output_type -> varve.v1.Upgrade
+	158, // 194: varve.v1.Varve.FinishUpgrade:output_type -> varve.v1.Upgrade
+	60,  // 195: varve.v1.Varve.RecoverNamespace:output_type -> varve.v1.RecoverNamespaceResponse
+	62,  // 196: varve.v1.Varve.RecoverRoot:output_type -> varve.v1.RecoverRootResponse
+	14,  // 197: varve.v1.Varve.CreateKey:output_type -> varve.v1.Key
+	14,  // 198: varve.v1.Varve.UpdateKey:output_type -> varve.v1.Key
+	14,  // 199: varve.v1.Varve.RevokeKey:output_type -> varve.v1.Key
+	19,  // 200: varve.v1.Varve.ListKeys:output_type -> varve.v1.ListKeysResponse
+	21,  // 201: varve.v1.Varve.SetPublic:output_type -> varve.v1.SetPublicResponse
+	14,  // 202: varve.v1.Varve.RotateKey:output_type -> varve.v1.Key
+	24,  // 203: varve.v1.Varve.RotateToken:output_type -> varve.v1.TokenRotation
+	14,  // 204: varve.v1.Varve.CreateShare:output_type -> varve.v1.Key
+	19,  // 205: varve.v1.Varve.ListShares:output_type -> varve.v1.ListKeysResponse
+	14,  // 206: varve.v1.Varve.RevokeShare:output_type -> varve.v1.Key
+	29,  // 207: varve.v1.Varve.PublishSnapshot:output_type -> varve.v1.Publication
+	32,  // 208: varve.v1.Varve.UnpublishSnapshot:output_type -> varve.v1.UnpublishSnapshotResponse
+	34,  // 209: varve.v1.Varve.ListPublications:output_type -> varve.v1.ListPublicationsResponse
+	69,  // 210: varve.v1.Varve.CreateNamespace:output_type -> varve.v1.Namespace
+	69,  // 211: varve.v1.Varve.GetNamespace:output_type -> varve.v1.Namespace
+	73,  // 212: varve.v1.Varve.ListNamespaces:output_type -> varve.v1.ListNamespacesResponse
+	69,  // 213: varve.v1.Varve.UpdateNamespace:output_type -> varve.v1.Namespace
+	76,  // 214: varve.v1.Varve.DeleteNamespace:output_type -> varve.v1.DeleteNamespaceResponse
+	7,   // 215: varve.v1.Varve.Commit:output_type -> varve.v1.Outcome
+	7,   // 216: varve.v1.Varve.Settle:output_type -> varve.v1.Outcome
+	88,  // 217: varve.v1.Varve.Stat:output_type -> varve.v1.StatResponse
+	92,  // 218: varve.v1.Varve.List:output_type -> varve.v1.ListResponse
+	94,  // 219: varve.v1.Varve.ReadFiles:output_type -> varve.v1.ReadFilesResponse
+	102, // 220: varve.v1.Varve.Log:output_type -> varve.v1.LogResponse
+	110, // 221: varve.v1.Varve.Watch:output_type -> varve.v1.WatchResponse
+	113, // 222: varve.v1.Varve.Diff:output_type -> varve.v1.DiffResponse
+	106, // 223: varve.v1.Varve.MeasureHistory:output_type -> varve.v1.MeasureHistoryResponse
+	117, // 224: varve.v1.Varve.FindBlocks:output_type -> varve.v1.FindBlocksResponse
+	126, // 225: varve.v1.Varve.Audit:output_type -> varve.v1.AuditResponse
+	11,  // 226: varve.v1.Varve.ListLost:output_type -> varve.v1.ListLostResponse
+	7,   // 227: varve.v1.Varve.BeginTransaction:output_type -> varve.v1.Outcome
+	7,   // 228: varve.v1.Varve.CommitTransaction:output_type -> varve.v1.Outcome
+	121, // 229: varve.v1.Varve.AbortTransaction:output_type -> varve.v1.AbortTransactionResponse
+	124, // 230: varve.v1.Varve.RenewTransaction:output_type -> varve.v1.Transaction
+	123, // 231: varve.v1.Varve.ListTransactions:output_type -> varve.v1.ListTransactionsResponse
+	7,   // 232: varve.v1.Varve.CreateSnapshot:output_type -> varve.v1.Outcome
+	7,   // 233: varve.v1.Varve.DeleteSnapshot:output_type -> varve.v1.Outcome
+	99,  // 234: varve.v1.Varve.ListSnapshots:output_type -> varve.v1.ListSnapshotsResponse
+	128, // 235: varve.v1.Varve.Feed:output_type -> varve.v1.FeedResponse
+	131, // 236: varve.v1.Varve.FeedKeys:output_type -> varve.v1.UsedKeys
+	7,   // 237: varve.v1.Varve.Import:output_type -> varve.v1.Outcome
+	185, // [185:238] is the sub-list for method output_type
+	132, // [132:185] is the sub-list for method input_type
 	132, // [132:132] is the sub-list for extension type_name
 	132, // [132:132] is the sub-list for extension extendee
 	0,   // [0:132] is the sub-list for field type_name

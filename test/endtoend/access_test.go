@@ -111,6 +111,7 @@ func operations() []operation {
 		call("FinishUpgrade", "{", operator),
 		call("ListNodes", "{", operator),
 		call("OkToStop", `{"names": ["n1"]`, operator),
+		call("MaintainNodes", `{"names": ["n2"], "end": true`, operator),
 		call("DrainNode", `{"name": "n2", "cancel": true`, operator),
 		call("GetDrain", `{"name": "n2"`, operator),
 		call("RemoveNode", `{"name": "n2"`, operator),

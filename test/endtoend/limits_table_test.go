@@ -65,7 +65,7 @@ func methodRows() map[string][]row {
 			{`{"namespace": "tiles", "transaction": "embargo", "on_conflict": "bad"}`, wholeWriters},
 		},
 	}
-	for _, method := range strings.Fields(`Init Status ListNodes DrainNode GetDrain RemoveNode OkToStop GetUpgrade FinishUpgrade RecoverNamespace
+	for _, method := range strings.Fields(`Init Status ListNodes DrainNode GetDrain RemoveNode OkToStop MaintainNodes GetUpgrade FinishUpgrade RecoverNamespace
 		RecoverRoot CreateKey UpdateKey RevokeKey RotateKey RotateToken ListKeys Import`) {
 		rows[method] = []row{{nobody, nil}}
 	}

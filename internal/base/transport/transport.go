@@ -79,8 +79,9 @@ func (r Raw) MarshalToSizedBufferVT(buffer []byte) (int, error) {
 	return copy(buffer[len(buffer)-len(r):], r), nil
 }
 
-// MaxMessageBytes bounds a request, a response and a stream's header. The largest map must fit.
-const MaxMessageBytes = 20 << 20
+// MaxMessageBytes bounds a request, a response and a stream's header. The largest map must fit. One of level 2 fits the
+// 20 MiB of the release before.
+const MaxMessageBytes = 21 << 20
 
 // ErrNotSent is within the error of a call or stream that no handler has seen or ever will. An
 // *errs.Error is the handler's own answer. Any other error leaves the outcome in doubt.

@@ -35,6 +35,7 @@ func (d *door) listMethods(f *admin.Fleet, s *salvage.Salvage) map[string]endpoi
 		"RevokeKey":  method(w.untilEnded(deposited(g, w.revokeKey)), operator),
 		"ListKeys":   method(d.guard.ListKeys, operator),
 
+		"MaintainNodes":    method(f.MaintainNodes, operator),
 		"GetUpgrade":       method(f.GetUpgrade, operator),
 		"FinishUpgrade":    method(f.FinishUpgrade, operator),
 		"RecoverNamespace": method(s.RecoverNamespace, operator),

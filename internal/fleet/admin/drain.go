@@ -119,7 +119,7 @@ func (f *Fleet) held(ctx context.Context, m *cluster.Map, node *clusterpb.Node, 
 func roomOf(m *cluster.Map, stays func(*clusterpb.Node) bool) (bytes uint64) {
 	for _, node := range m.Nodes() {
 		if cluster.InService(node) && stays(node) {
-			bytes += node.FreeBytes
+			bytes += cluster.BytesForRepair(node)
 		}
 	}
 	return bytes

@@ -81,6 +81,7 @@ func describe(m *cluster.Map, nodes []*clusterpb.Node) (described []*varvepb.Nod
 			Up: !node.Down, Draining: node.Draining, WrittenOff: node.DeclaredDead, Cell: node.Cell,
 			Slow: cluster.SlownessOf(node).Roles(node), SlowCause: cluster.SlownessOf(node).String(),
 			Incarnation: node.Incarnation, FreeBytes: node.FreeBytes, Replicas: replicas[cluster.Peer(node)],
+			Full: cluster.Fullness(node), MaintenanceUntilUnixMs: untilUnixMs(node.Maintenance),
 		})
 	}
 	return described

@@ -43,6 +43,8 @@ type removal struct {
 	waiting []uint64
 	// unread has the stores only say which shards they have.
 	unread bool
+	// listedSince, unless zero, lets them say that by listings of their folders which are no older.
+	listedSince time.Time
 	// sound, if set, has the hashes of a namespace's pages that need no node, since a second replica mostly lists the same.
 	sound map[[sha256.Size]byte]bool
 }
@@ -203,7 +205,7 @@ func (r removal) present(ctx context.Context, group uint64, packs []*blockpb.Pac
 				present[block.NameOf(group, pack, shard)] = false
 				continue
 			}
-			if n := len(asked[peer]); n == 0 || asked[peer][n-1].bytes >= readingBytes || len(asked[peer][n-1].spans) == store.PromptShards {
+			if n := len(asked[peer]); n == 0 || r.enough(asked[peer][n-1]) {
 				asked[peer] = append(asked[peer], &reading{})
 			}
 			last, size := asked[peer][len(asked[peer])-1], block.ShardBytes(pack.Scheme, int(pack.Size))
@@ -231,6 +233,12 @@ func (r removal) present(ctx context.Context, group uint64, packs []*blockpb.Pac
 	return present
 }
 
+func (r removal) byListing() bool { return r.unread && !r.listedSince.IsZero() }
+
+func (r removal) enough(asked *reading) bool {
+	return !r.byListing() && (asked.bytes >= readingBytes || len(asked.spans) == store.PromptShards)
+}
+
 func (r removal) turnsAt(node uint32) *semaphore.Weighted {
 	turns, _ := r.turns.LoadOrStore(node, semaphore.NewWeighted(readingsPerStore))
 	return turns.(*semaphore.Weighted)
@@ -243,6 +251,9 @@ func (r removal) unsound(ctx context.Context, on transport.Peer, asked *reading)
 		return nil, err
 	}
 	defer turns.Release(1)
+	if r.byListing() {
+		return store.NewClient(r.net).LacksSince(ctx, on, asked.names, r.listedSince, readingTimeout)
+	}
 	ctx, cancel := context.WithTimeout(ctx, readingTimeout)
 	defer cancel()
 	if r.unread {

@@ -10,6 +10,7 @@ func Remedies() []Remedy {
 		{"NODE_DOWN", "Start them again, on an empty disk if need be. Remove one that is gone for good with `varve node rm`. If one runs, others cannot reach its address in `varve node ls`."},
 		{"NODE_SILENT", "Start them again, or mend the network between them and the node that was asked; `varve node ls` has their addresses."},
 		{"LEADER_SLOW", "Bring their groups' other voters back, or mend the processor, network or disk that is named."},
+		{"NODE_MAINTENANCE", "Nothing: it ends by itself, at the time in `varve node ls`. Once they are back, or if they will not be, run `varve node maintenance NAME --end`."},
 		{"NODE_DRAINING", "Wait with `varve node drain NAME`, and then `varve node rm NAME`; or call it off with --cancel."},
 		{"GROUP_DEGRADED", "Nothing, if there are meta nodes enough: a replica that lags catches up, and one that is gone is replaced after --replace-after."},
 		{"GROUP_NO_MAJORITY", "Bring their nodes back, with their disks: those that are named here as down or silent. Wipe and remove none. " +

@@ -14,6 +14,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -195,8 +196,12 @@ func (r report) addNodes() {
 	}
 	r.Nodes, r.NodesDown, r.NodesUp = describe(r.m, members), uint32(len(down)), uint32(len(members)-len(down))
 	r.Zones = r.countZones()
+	if b := r.m.Balance(); r.m.ClusterLevel() >= level.Three {
+		r.Balance = &varvepb.Balance{LeastFull: b.Least, MostFull: b.Most, BytesToMove: b.ExcessBytes}
+	}
 	r.addIfAny(healthWarn, "NODE_DOWN", "nodes are down", down)
 	r.addIfAny(healthWarn, "NODE_SILENT", "nodes do not answer, and count as down for groups and packs, though there is no root to mark them", unmarked)
+	r.addIfAny(healthWarn, "NODE_MAINTENANCE", "nodes are in maintenance, so what they hold is not rebuilt while they are down", namesOf(filter(members, cluster.InMaintenance)))
 	r.addIfAny(healthWarn, "NODE_DRAINING", "nodes are draining, or are drained and wait for `varve node rm`", draining)
 	r.addIfAny(healthWarn, "STORE_DISK_FAILED", "stores' disks have failed, so their shards are rebuilt elsewhere", dead)
 	r.addIfAny(healthWarn, "STORE_FULL", "stores have no room for a full block", full)

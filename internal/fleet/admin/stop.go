@@ -34,16 +34,28 @@ func (f *Fleet) OkToStop(ctx context.Context, r *varvepb.OkToStopRequest) (*varv
 	if err := route.Permitted(ctx); err != nil {
 		return nil, err
 	}
-	stopping := map[uint32]bool{}
+	var nodes []uint32
 	for _, name := range r.Names {
 		node, err := member(m, name)
 		if err != nil && rootErr == nil {
 			return nil, err
 		}
-		stopping[node.GetId()] = true
+		nodes = append(nodes, node.GetId())
 	}
 	if rootErr != nil {
 		return &varvepb.OkToStopResponse{Reasons: []string{noRoot}}, nil
+	}
+	why := f.objectToStop(ctx, m, nodes)
+	return &varvepb.OkToStopResponse{Ok: len(why) == 0, Reasons: why}, nil
+}
+
+// objectToStop counts the nodes in maintenance as stopping too, since they may at any moment.
+func (f *Fleet) objectToStop(ctx context.Context, m *cluster.Map, nodes []uint32) reasons {
+	stopping := map[uint32]bool{}
+	for _, node := range m.Members() {
+		if slices.Contains(nodes, node.Id) || cluster.InMaintenance(node) {
+			stopping[node.Id] = true
+		}
 	}
 	why, t := f.judgeStop(ctx, m, stopping)
 	if began := time.Now(); len(why) == 0 {
@@ -53,7 +65,10 @@ func (f *Fleet) OkToStop(ctx context.Context, r *varvepb.OkToStopRequest) (*varv
 			why, _ = f.judgeStop(ctx, f.maps.Map(), stopping)
 		}
 	}
-	return &varvepb.OkToStopResponse{Ok: len(why) == 0, Reasons: why}, nil
+	if len(why) > 0 {
+		why.addIfAny("this counts the nodes that are in maintenance", namesOf(filter(m.Members(), cluster.InMaintenance)))
+	}
+	return why
 }
 
 // judgeStop goes by a roll call, and by the rows.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -20,8 +21,8 @@ const (
 
 // stopProgress is how far the stores were asked about a stop when the time ran out.
 type stopProgress struct {
-	nodes []uint32
-	ended time.Time
+	nodes        []uint32
+	began, ended time.Time
 	// next has the page at which each namespace goes on, which is empty if it is done.
 	next sync.Map // uint64 → []byte
 }
@@ -31,9 +32,12 @@ type stopProgress struct {
 func (f *Fleet) askStores(ctx context.Context, nodes []uint32, t turnout) (why reasons) {
 	m, progress := f.maps.Map(), f.unfinishedStop.Swap(nil)
 	if progress == nil || !slices.Equal(progress.nodes, nodes) || time.Since(progress.ended) > resumeWithin {
-		progress = &stopProgress{nodes: nodes}
+		progress = &stopProgress{nodes: nodes, began: time.Now()}
 	}
 	stop := removal{Fleet: f, nodes: nodes, answered: t.answered, failed: t.failed}
+	if m.ClusterLevel() >= level.Three {
+		stop.listedSince = progress.began
+	}
 	var needy, unfinished []string
 	for _, found := range askAll(ctx, stopTimeout, m, liveNamespaces(m), func(ctx context.Context, ns *clusterpb.Namespace) (int, error) {
 		return stop.countStranded(ctx, ns, progress)

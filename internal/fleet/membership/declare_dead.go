@@ -2,6 +2,7 @@ package membership
 
 import (
 	"context"
+	"math"
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/pulse"
@@ -22,7 +23,7 @@ type absence struct {
 func (before absences) observe(nodes []*clusterpb.Node, now time.Time, limit time.Duration) (after absences, due []*clusterpb.Node) {
 	after = absences{}
 	for _, node := range nodes {
-		if !node.Down || node.DeclaredDead || node.Removed {
+		if !node.Down || node.DeclaredDead || node.Removed || cluster.InMaintenance(node) {
 			continue
 		}
 		key := absence{node.Id, cluster.FateEpoch(node)}
@@ -38,16 +39,24 @@ func (before absences) observe(nodes []*clusterpb.Node, now time.Time, limit tim
 	return after, due
 }
 
-// declareDead has the root's leader declare nodes dead if they stay down. Every meta node keeps the time, so that an
-// election does not start it again.
+// declareDead has the root's leader declare nodes dead if they stay down, and end their maintenance. Every meta node keeps
+// the time, so that an election does not start it again.
 func (m *Member) declareDead(ctx context.Context) {
 	var away absences
+	var maintained spells
+	first, unwatched := m.Maps.Map().Epoch(), uint64(math.MaxUint64)
 	for ctx.Err() == nil {
 		changed := m.Maps.Changed()
-		var due []*clusterpb.Node
-		away, due = away.observe(m.Maps.Map().Nodes(), time.Now(), m.RepairAfter)
+		current := m.Maps.Map()
+		var due, overdue []*clusterpb.Node
+		away, due = away.observe(current.Nodes(), time.Now(), m.RepairAfter)
+		maintained, overdue = maintained.observe(current.Nodes(), time.Now(), unwatched)
+		if current.Epoch() > first {
+			unwatched = min(unwatched, current.Epoch()) // The first news brings all that this node has missed.
+		}
 		if _, leads := m.rootStatus(); leads {
 			m.proposeDeclaringDead(due)
+			m.proposeEndOfMaintenance(overdue, current.Epoch())
 		}
 		pause(ctx, pulse.Next(m.round), changed)
 	}

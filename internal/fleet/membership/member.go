@@ -29,6 +29,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
 	"github.com/tidewater-imaging/varve/internal/metadata/route"
+	"github.com/tidewater-imaging/varve/internal/storage/store"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	"github.com/tidewater-imaging/varve/proto/membershippb"
 )
@@ -77,9 +78,9 @@ type Parts struct {
 	Meta      *route.Client
 	// Screen is that of the Net. A caller that it refuses is given no map.
 	Screen func(peer transport.Peer, address string) error
-	// Host is nil without the meta role, and FreeBytes and StoreDead without the store role.
+	// Host is nil without the meta role, and Room and StoreDead without the store role.
 	Host      *consensus.Host
-	FreeBytes func() uint64
+	Room      func() store.Room
 	StoreDead func() bool
 	// MetaLow reports whether the log's disk has only the room that is kept for deleting. It comes with Host.
 	MetaLow func() bool

@@ -10,34 +10,6 @@ import (
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 )
 
-// A store that has less than fullBytes counts as full until it has roomyBytes. The gap keeps a store
-// at the edge from changing the map all the time.
-const (
-	fullBytes  = 1 << 20
-	roomyBytes = 4 << 20
-)
-
-// ReportedBytes is the free space that a store's record should show.
-func ReportedBytes(free uint64) uint64 {
-	if free < fullBytes {
-		return 0
-	}
-	return free
-}
-
-// worthReporting says whether free space has changed enough to tell every node. Other changes than to and from
-// full only shift the weights of placement, and wait until the store is `rested` from its last report.
-func worthReporting(reported, free uint64, rested bool) bool {
-	switch {
-	case reported == 0:
-		return free >= roomyBytes
-	case free < fullBytes:
-		return true
-	}
-	larger, smaller := max(reported, free), min(reported, free)
-	return rested && larger-smaller > larger/8
-}
-
 // keepRecord corrects this node's own record: its address and cores, its free space, whether it is slow, its store dead or its log's disk full and, by an appeal, its down mark.
 func (m *Member) keepRecord(ctx context.Context) error {
 	var reportedAt time.Time
@@ -80,10 +52,8 @@ func (m *Member) correction(node *clusterpb.Node, rested bool) *clusterpb.Update
 	if m.Cores != 0 && node.Cores != m.Cores {
 		update.Cores = new(m.Cores)
 	}
-	if m.FreeBytes != nil {
-		if free := m.FreeBytes(); worthReporting(node.FreeBytes, free, rested) {
-			update.FreeBytes = new(ReportedBytes(free))
-		}
+	if m.Room != nil {
+		correctRoom(update, node, m.Room(), m.Maps.Map().ClusterLevel(), rested)
 	}
 	if m.StoreDead != nil && m.StoreDead() != node.StoreDead {
 		update.StoreDead = new(!node.StoreDead)

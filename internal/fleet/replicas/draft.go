@@ -57,6 +57,10 @@ func newDraft(m *cluster.Map, f facts) *draft {
 			continue
 		}
 		on := &host{Node: node, away: absent(node) && f.away[node.Id], steady: f.steady[node.Id], open: !absent(node) && !node.Draining && !node.MetaDamaged && !f.shunned[node.Id]}
+		if cluster.InMaintenance(node) {
+			// It keeps its replicas, and takes no more, since it may be stopped at any moment.
+			on.away, on.open = false, false
+		}
 		h.hosts[node.Id], someAway = on, someAway || on.away
 		if on.open {
 			h.open = append(h.open, on)

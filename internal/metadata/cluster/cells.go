@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"sync"
 
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 )
@@ -25,6 +26,7 @@ type Cell struct {
 	FreeBytes float64
 
 	copysets *copysets
+	balance  func() cellBalance
 }
 
 // Cells returns those that have a store in service, in the order of their IDs.
@@ -62,6 +64,7 @@ func groupByCell(all *copysets) []*Cell {
 		cell := byID[node.Cell]
 		if cell == nil {
 			cell = &Cell{ID: node.Cell, copysets: &copysets{clusterByZone: all.clusterByZone}}
+			cell.balance = sync.OnceValue(func() cellBalance { return balanceOf(cell.Stores) })
 			byID[node.Cell] = cell
 		}
 		if cell.copysets.nodes = append(cell.copysets.nodes, node); InService(node) {

@@ -46,10 +46,10 @@ func (c *copysets) forScheme(s *block.Scheme) *schemeCopysets {
 
 // schemeCopysets are the copysets of one scheme. There are none if the stores are too few, or in too few zones.
 type schemeCopysets struct {
-	once     sync.Once
-	stores   []*clusterpb.Node // those in service
-	machines int               // that they are on
-	width    int
+	once          sync.Once
+	stores        []*clusterpb.Node // those in service
+	machines      int               // that they are on
+	width, parity int
 	// No zone may have more than zoneLimit of a pack's shards, and none should have more than zoneGoal.
 	zoneLimit, zoneGoal int
 	members             []*clusterpb.Node // the copysets, end to end
@@ -72,7 +72,7 @@ type zone struct {
 // build deals from every store that there has ever been, and then finds stand-ins for those that cannot
 // take their place. So a store that leaves changes only the sets that it was in.
 func (c *schemeCopysets) build(s *block.Scheme, nodes []*clusterpb.Node, clusterByZone map[string]int) {
-	c.width = block.Width(s)
+	c.width, c.parity = block.Width(s), int(s.GetParity())
 	var ever []*clusterpb.Node
 	for _, node := range nodes {
 		if everStored(node) {

@@ -153,6 +153,8 @@ func (m *Machine) run(batch *tables.Batch, command *clusterpb.Command) (*cluster
 		return m.join(batch, op.Join)
 	case *clusterpb.Command_UpdateNode:
 		return nil, m.updateNode(batch, op.UpdateNode)
+	case *clusterpb.Command_Maintain:
+		return nil, m.maintain(batch, op.Maintain)
 	case *clusterpb.Command_RemoveNode:
 		return nil, m.removeNode(batch, op.RemoveNode)
 	case *clusterpb.Command_CreateNamespace:
@@ -214,7 +216,7 @@ func (m *Machine) change(batch *tables.Batch, delta *clusterpb.Delta) {
 // sameFate reports whether two records of a node differ in nothing that a namespace needs to know.
 func sameFate(a, b *clusterpb.Node) bool {
 	return a.Incarnation == b.Incarnation && a.Down == b.Down && a.DeclaredDead == b.DeclaredDead && a.Draining == b.Draining &&
-		a.Crashes == b.Crashes && a.StoreDead == b.StoreDead && a.Cell == b.Cell
+		a.Crashes == b.Crashes && a.StoreDead == b.StoreDead && a.Cell == b.Cell && InMaintenance(a) == InMaintenance(b)
 }
 
 func write(batch *tables.Batch, delta *clusterpb.Delta) {

@@ -111,6 +111,8 @@ func (m *Machine) join(batch *tables.Batch, join *clusterpb.Join) (*clusterpb.Di
 	}
 	node.Down, node.DeclaredDead, node.Removed, node.WasStore, node.SettingAside = false, false, false, false, false
 	node.StoreDead, node.MetaFull, node.Slow = false, false, 0
+	// What the last disk held is gone, so there is nothing to wait for.
+	node.Room, node.Maintenance, node.MaintenanceEpoch = nil, nil, holder.GetMaintenanceEpoch()
 	node.Draining, node.Incarnation = holder.GetDraining(), max(node.Incarnation, m.state.leastIncarnation())
 	disk := &clusterpb.Disk{Node: node.Id, Incarnation: node.Incarnation}
 	batch.Put(diskKey(node.DiskId), disk)
@@ -211,6 +213,9 @@ func (m *Machine) updateNode(batch *tables.Batch, update *clusterpb.UpdateNode) 
 	}
 	if update.FreeBytes != nil {
 		node.FreeBytes = *update.FreeBytes
+	}
+	if update.Room != nil && m.state.level >= level.Three {
+		node.Room = update.Room
 	}
 	if err := CheckNode(node); err != nil {
 		return errs.From(err, errs.Invalid)

@@ -147,9 +147,10 @@ func (p *Placement) takeCopyset() (whole bool) {
 	set := p.sets.set(p.copyset)
 	start := rand.IntN(len(set))
 	whole = true
+	clear(p.Chosen)
 	for i := range set {
 		store := set[(start+i)%len(set)]
-		if !p.canServe(store) {
+		if !p.canServe(store, i) {
 			store, whole = nil, false
 		}
 		p.Chosen[i] = store
@@ -157,8 +158,24 @@ func (p *Placement) takeCopyset() (whole bool) {
 	return whole
 }
 
-func (p *Placement) canServe(store *clusterpb.Node) bool {
+// canServe is for shard i.
+func (p *Placement) canServe(store *clusterpb.Node, i int) bool {
+	if InMaintenance(store) && !p.canSpareAnother(i) {
+		return false
+	}
 	return !store.Down && store.FreeBytes >= p.shardBytes && (p.usable == nil || p.usable(store.Id))
+}
+
+// canSpareAnother reports whether the pack would still read if shard i, and all those in maintenance, were away. An operator has been
+// told that those nodes may be stopped at any moment.
+func (p *Placement) canSpareAnother(i int) bool {
+	away := 1
+	for j, other := range p.Chosen {
+		if j != i && InMaintenance(other) {
+			away++
+		}
+	}
+	return away <= p.sets.parity
 }
 
 // find returns a new store for shard i, or nil.
@@ -183,7 +200,7 @@ func (p *Placement) find(i int) *clusterpb.Node {
 func (p *Placement) firstFit(i, perZone int, stores []*clusterpb.Node, start int) *clusterpb.Node {
 	for n := range stores {
 		store := stores[(start+n)%len(stores)]
-		if store != p.Chosen[i] && fits(store, p.Chosen, i, perZone) && !slices.Contains(p.replaced, store) && p.canServe(store) {
+		if store != p.Chosen[i] && fits(store, p.Chosen, i, perZone) && !slices.Contains(p.replaced, store) && p.canServe(store, i) {
 			return store
 		}
 	}

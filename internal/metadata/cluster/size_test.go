@@ -27,6 +27,7 @@ func fullest[M proto.Message](message M, textBytes int) M {
 			m.Set(field, protoreflect.ValueOf(map[protoreflect.Kind]any{
 				protoreflect.BoolKind: true, protoreflect.EnumKind: protoreflect.EnumNumber(1), protoreflect.StringKind: strings.Repeat("x", textBytes),
 				protoreflect.Uint32Kind: uint32(math.MaxUint32), protoreflect.Uint64Kind: uint64(math.MaxUint64), protoreflect.Fixed64Kind: uint64(1),
+				protoreflect.Fixed32Kind: uint32(1),
 			}[field.Kind()]))
 		}
 	}

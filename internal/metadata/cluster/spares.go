@@ -11,7 +11,7 @@ import (
 )
 
 // Spares chooses a store for each of the pack's places in replace, such that the gate will take them: in service,
-// up, with room and usable (nil means all are). They are of the cell that has most of the pack, if that has enough.
+// up, not in maintenance, with room for repair and usable (nil means all are). They are of the cell that has most of the pack, if that has enough.
 // The same map gives the same answer. A shard stays on its own machine only if no other fits.
 // The error is errs.Full if room is all that is lacking, and else errs.Unavailable.
 func (m *Map) Spares(pack *blockpb.Pack, replace []uint32, usable func(node uint32) bool) ([]*clusterpb.Node, error) {
@@ -33,12 +33,15 @@ func (m *Map) Spares(pack *blockpb.Pack, replace []uint32, usable func(node uint
 	shardBytes := block.ShardBytes(scheme, int(pack.Size))
 	for _, among := range []*copysets{m.copysetsOf(pack), m.anywhere} {
 		search.sets = among.forScheme(scheme)
-		if spares := search.run(uint64(shardBytes)); spares != nil {
-			return spares, nil
+		// Kept room comes last, since other packs may have no other place.
+		for _, room := range []func(*clusterpb.Node) uint64{(*clusterpb.Node).GetFreeBytes, BytesForRepair} {
+			if spares := search.run(func(store *clusterpb.Node) bool { return room(store) >= uint64(shardBytes) }); spares != nil {
+				return spares, nil
+			}
 		}
 	}
 	code, reason := errs.Unavailable, "too few stores are up"
-	if search.run(0) != nil {
+	if search.run(func(*clusterpb.Node) bool { return true }) != nil {
 		code, reason = errs.Full, "too many stores are full"
 	}
 	return nil, errs.New(code, "no place for %d more shards of a %s pack, on machines of their own and at most %d to a zone: %s",
@@ -67,9 +70,9 @@ type spareSearch struct {
 	lane    int
 }
 
-func (s *spareSearch) run(shardBytes uint64) []*clusterpb.Node {
+func (s *spareSearch) run(hasRoom func(*clusterpb.Node) bool) []*clusterpb.Node {
 	able := slices.DeleteFunc(slices.Clone(s.sets.stores), func(store *clusterpb.Node) bool {
-		return store.Down || store.FreeBytes < shardBytes || slices.Contains(s.named, store.Id) || s.usable != nil && !s.usable(store.Id)
+		return store.Down || InMaintenance(store) || !hasRoom(store) || slices.Contains(s.named, store.Id) || s.usable != nil && !s.usable(store.Id)
 	})
 	strangers := slices.DeleteFunc(slices.Clone(able), func(store *clusterpb.Node) bool {
 		return slices.ContainsFunc(s.holders, func(holder *clusterpb.Node) bool { return holder != nil && SameMachine(holder, store) })

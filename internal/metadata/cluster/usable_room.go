@@ -1,11 +1,6 @@
 package cluster
 
-import (
-	"cmp"
-	"strconv"
-
-	"github.com/tidewater-imaging/varve/internal/base/block"
-)
+import "github.com/tidewater-imaging/varve/internal/base/block"
 
 // UsableBytes returns how much of the stores' free room the shards of a scheme can take. A pack needs distinct machines in enough zones,
 // so the rest is of no use to it. Stores that are down count, since their shards do too.
@@ -21,7 +16,7 @@ func (c *schemeCopysets) findUsableBytes() float64 {
 		if byZone[store.Zone] == nil {
 			byZone[store.Zone] = map[string]float64{}
 		}
-		byZone[store.Zone][cmp.Or(store.Machine, "\x00"+strconv.Itoa(int(store.Id)))] += float64(store.FreeBytes)
+		byZone[store.Zone][machineOf(store)] += float64(store.FreeBytes)
 		total += float64(store.FreeBytes)
 	}
 	// Of so many bytes, a machine can take one place's part at most, and a zone that of zoneLimit places.

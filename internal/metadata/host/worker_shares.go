@@ -13,7 +13,7 @@ import (
 // workerShares keeps the long jobs of some groups or access keys, such as listings, from taking all the workers or heading their queue.
 // In each group a key gets one more worker only while it has fewer than are left, so one alone has half. All of a group's keys together
 // count as groupWeight of them. Their other jobs wait here, and the room for waiting is shared by the same rule.
-// A key's jobs in all groups together leave spareWorkers.
+// All keys' jobs in all groups together leave spareWorkers. A key that has none may take one of those, and the last is left to lookups.
 type workerShares struct {
 	workers *workers
 	// costly has a time for each sharer whose brief jobs have not been so. Until then they count as long ones.
@@ -25,6 +25,7 @@ type workerShares struct {
 	turns           uint64
 	// byKey counts those that have passed. Queries that name no key are not one asker's, and are left out.
 	byKey map[uint64]int
+	keyed int // their sum
 }
 
 const groupWeight, spareWorkers = 2, 2
@@ -115,6 +116,7 @@ func (s *workerShares) pass(share *workerShare, j *sharedJob) bool {
 	}
 	if j.asker != 0 {
 		s.byKey[j.asker]++
+		s.keyed++
 	}
 	j.own.passed, share.passed, s.passed = j.own.passed+1, share.passed+1, s.passed+1
 	s.turns++
@@ -122,7 +124,11 @@ func (s *workerShares) pass(share *workerShare, j *sharedJob) bool {
 	return true
 }
 
-func (s *workerShares) hasMost(asker uint64) bool { return s.byKey[asker] >= queryWorkers-spareWorkers }
+func (s *workerShares) hasMost(asker uint64) bool {
+	return asker != 0 && (s.keysHaveMost() && s.byKey[asker] > 0 || s.keyed >= queryWorkers-1)
+}
+
+func (s *workerShares) keysHaveMost() bool { return s.keyed >= queryWorkers-spareWorkers }
 
 func (s *workerShares) forgetIfIdle(share *workerShare, j *sharedJob) {
 	if *j.own == (askerShare{}) {
@@ -152,21 +158,25 @@ func (s *workerShares) leave(ended *sharedJob) (next []*sharedJob) {
 	defer s.mu.Unlock()
 	share := s.groups[ended.group]
 	ended.own.passed, share.passed, s.passed = ended.own.passed-1, share.passed-1, s.passed-1
-	hadMost := s.hasMost(ended.asker)
-	if s.byKey[ended.asker]--; s.byKey[ended.asker] <= 0 {
-		delete(s.byKey, ended.asker)
+	if ended.asker != 0 {
+		hadMost := s.keysHaveMost()
+		s.keyed--
+		s.byKey[ended.asker]--
+		if s.byKey[ended.asker] == 0 {
+			delete(s.byKey, ended.asker)
+		}
+		if hadMost {
+			next = s.passNeediest()
+		}
 	}
-	if hadMost {
-		next = s.passNeediest(ended.asker)
-	}
-	next = append(next, s.passWaiting(share)...)
+	next = append(next, s.passWaiting(share, func(*sharedJob) bool { return true })...)
 	s.forgetIfIdle(share, ended)
 	return next
 }
 
-func (s *workerShares) passWaiting(share *workerShare) (next []*sharedJob) {
+func (s *workerShares) passWaiting(share *workerShare, such func(*sharedJob) bool) (next []*sharedJob) {
 	for _, j := range share.waiting {
-		if s.pass(share, j) {
+		if such(j) && s.pass(share, j) {
 			next, j.own.waiting, s.waiting = append(next, j), j.own.waiting-1, s.waiting-1
 		}
 	}
@@ -174,22 +184,28 @@ func (s *workerShares) passWaiting(share *workerShare) (next []*sharedJob) {
 	return next
 }
 
-// passNeediest gives a key's free place to the group that has the fewest jobs with the workers, and of those to the one that has been
-// served longest ago. One that has none would not be looked at otherwise.
-func (s *workerShares) passNeediest(asker uint64) []*sharedJob {
-	var neediest *workerShare
-	for _, share := range s.groups {
-		if own := share.askers[asker]; own == nil || own.waiting == 0 {
-			continue
-		}
-		if neediest == nil || cmp.Or(cmp.Compare(share.passed, neediest.passed), cmp.Compare(share.turn, neediest.turn)) < 0 {
-			neediest = share
+// passNeediest offers a free place first to the key that has the fewest jobs with the workers. Among its groups, that is the one with the fewest,
+// and of those the one that has been served longest ago. One that has none would not be looked at otherwise.
+func (s *workerShares) passNeediest() (next []*sharedJob) {
+	var waiting []sharer
+	for group, share := range s.groups {
+		for asker, own := range share.askers {
+			if asker != 0 && own.waiting > 0 {
+				waiting = append(waiting, sharer{group, asker})
+			}
 		}
 	}
-	if neediest == nil {
-		return nil
+	slices.SortFunc(waiting, func(a, b sharer) int {
+		x, y := s.groups[a.group], s.groups[b.group]
+		return cmp.Or(cmp.Compare(s.byKey[a.asker], s.byKey[b.asker]), cmp.Compare(x.passed, y.passed), cmp.Compare(x.turn, y.turn),
+			cmp.Compare(a.group, b.group), cmp.Compare(a.asker, b.asker))
+	})
+	for _, by := range waiting {
+		if !s.hasMost(by.asker) {
+			next = append(next, s.passWaiting(s.groups[by.group], func(j *sharedJob) bool { return j.sharer == by })...)
+		}
 	}
-	return s.passWaiting(neediest)
+	return next
 }
 
 func (j *sharedJob) run() {

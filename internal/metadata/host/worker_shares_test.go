@@ -5,8 +5,6 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 )
 
 // stuckJobs run until they are let go.
@@ -124,8 +122,48 @@ func TestTwoKeysLongJobsInManyGroupsLeaveWorkersForOthers(t *testing.T) {
 			shares.add(sharer{group, 1 + group%2}, busy, false, time.Hour)
 		}
 		shares.add(sharer{queryWorkers, 3}, quiet, true, time.Second)
+		shares.add(sharer{queryWorkers, 3}, quiet, false, time.Second)
 		time.Sleep(time.Minute)
-		knownbug.Expect(t, "two-keys-take-every-read-worker", quiet.began.Load() == 0, "a third key's lookup finds no worker")
+		if quiet.began.Load() != 2 {
+			t.Errorf("%d of a third key's lookup and listing began", quiet.began.Load())
+		}
+		close(letGo)
+		synctest.Wait()
+		if busy.began.Load() != queryWorkers || len(shares.groups)+len(shares.byKey)+shares.keyed != 0 {
+			t.Errorf("%d began; %d groups, %d keys and %d of their jobs are left", busy.began.Load(), len(shares.groups), len(shares.byKey), shares.keyed)
+		}
+	})
+}
+
+func TestTheLongJobsOfAnyNumberOfKeysLeaveAWorkerForLookupsAndTakeTurns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		shares := newWorkerShares(newWorkers())
+		for range queryWorkers {
+			go shares.workers.work()
+		}
+		defer shares.workers.close()
+		const keys, each = 2 * queryWorkers, 10
+		letGo, open := make(chan struct{}), make(chan struct{})
+		close(open)
+		busy, lookup := make([]stuckJobs, keys), &stuckJobs{letGo: open}
+		for job := range uint64(keys * each) {
+			busy[job/each].letGo = letGo
+			shares.add(sharer{job / each, 1 + job/each}, &busy[job/each], false, time.Hour)
+		}
+		shares.add(sharer{keys, keys + 1}, lookup, true, time.Second)
+		time.Sleep(time.Minute)
+		if lookup.began.Load() != 1 {
+			t.Error("the lookup found no worker")
+		}
+		for range 2 * keys {
+			letGo <- struct{}{}
+			synctest.Wait()
+		}
+		for key := range busy {
+			if busy[key].began.Load() == 0 {
+				t.Errorf("key %d has had no turn", key)
+			}
+		}
 		close(letGo)
 		synctest.Wait()
 	})

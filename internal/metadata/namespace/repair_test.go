@@ -7,7 +7,6 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
-	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/blocks"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -182,7 +181,7 @@ func TestANewNodeIsOwedAboutItsShareOnce(t *testing.T) {
 	b.wantNeeds("0 wait")
 }
 
-func TestAZoneThatRepairHasEmptiedIsOwedItsShareOnItsReturn(t *testing.T) {
+func TestEveryPackCanBeMovedBackToAZoneThatRepairHasEmptied(t *testing.T) {
 	b, sets := rigWithEveryCopyset(t)
 	zone := []uint32{4, 8, 12}
 	for _, node := range zone {
@@ -203,7 +202,59 @@ func TestAZoneThatRepairHasEmptiedIsOwedItsShareOnItsReturn(t *testing.T) {
 	for _, node := range zone {
 		b.tell(node, 1, false)
 	}
-	knownbug.Expect(t, "zone-away-strands-capacity", len(b.inspect().Needs) == 0, "the zone's stores are back and empty, and are owed no shard")
+	b.wantNeeds("0 wait")
+	movable := 0
+	for _, layout := range b.settled(&pb.Inspect{Settled: pb.Inspect_SETTLED_LAYOUTS, Limit: 3}) {
+		for _, need := range b.settled(&pb.Inspect{Settled: pb.Inspect_SETTLED_PACKS, From: layout.From, Limit: 2, MostBytes: 1 << 30}) {
+			if !slices.Equal(blocks.LayoutKey(need.Pack), blocks.LayoutKey(layout.Pack)) || len(need.Pack.Blocks) == 0 {
+				t.Fatalf("the layout %v lists %v", layout.Pack, need.Pack)
+			}
+			movable++
+		}
+	}
+	if movable != sets {
+		t.Errorf("%d of %d packs are listed", movable, sets)
+	}
+	b.tell(1, 1, true)
+	for _, layout := range b.settled(&pb.Inspect{Settled: pb.Inspect_SETTLED_LAYOUTS, Limit: 100}) {
+		if slices.ContainsFunc(layout.Pack.Shards, func(shard *blockpb.Shard) bool { return shard.Node == 1 }) {
+			t.Fatalf("a layout that is not whole is listed: %v", layout.Pack)
+		}
+	}
+}
+
+// settled goes through all the pages.
+func (b *rig) settled(query *pb.Inspect) (all []*pb.Need) {
+	for {
+		page := b.ask(&pb.Query{Op: &pb.Query_Inspect{Inspect: query}}).Inspection
+		all, query.From = append(all, page.Needs...), page.Next
+		if len(page.Next) == 0 {
+			return all
+		}
+	}
+}
+
+func TestShardsInMaintenanceWaitUntilThePackLosesAnotherOrItEnds(t *testing.T) {
+	b, sets := rigWithEveryCopyset(t)
+	away := func(s *pb.Store) { s.Down, s.Maintenance = true, true }
+	b.news(1, away)
+	b.news(2, away)
+	if found := b.inspect(); len(found.Needs) > 0 || found.Waiting == 0 {
+		t.Fatalf("of %d packs, %d are in need and %d wait", sets, len(found.Needs), found.Waiting)
+	}
+	b.tell(5, 1, true)
+	needs := b.inspect().Needs
+	for _, need := range needs {
+		if len(need.Shards) != 2 || !slices.ContainsFunc(need.Pack.Shards, func(shard *blockpb.Shard) bool { return shard.Node == 5 }) {
+			t.Fatalf("%v is in need", need)
+		}
+	}
+	b.tell(5, 1, false)
+	before := b.inspect().TroubleIndex
+	b.news(1, func(s *pb.Store) { s.Down, s.Maintenance = true, false })
+	if found := b.inspect(); len(needs) == 0 || len(found.Needs) == 0 || found.TroubleIndex == before {
+		t.Errorf("%d packs were in need after a further loss, and %d after the end, at the trouble index %d", len(needs), len(found.Needs), found.TroubleIndex)
+	}
 }
 
 func TestANewNodeIsOwedOnlyAShareOfItsCell(t *testing.T) {

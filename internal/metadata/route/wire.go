@@ -39,5 +39,6 @@ func StoreOf(node *clusterpb.Node) *pb.Store {
 	return &pb.Store{
 		Node: node.Id, Incarnation: node.Incarnation, Zone: node.Zone, Machine: node.Machine, Absent: !node.Store, Epoch: cluster.FateEpoch(node),
 		Down: node.Down || node.StoreDead, DeclaredDead: node.DeclaredDead || node.StoreDead, Draining: node.Draining, Crashes: node.Crashes, Cell: node.Cell,
+		Maintenance: cluster.InMaintenance(node),
 	}
 }

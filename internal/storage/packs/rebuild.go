@@ -136,6 +136,15 @@ func (p *Packs) readWhole(ctx context.Context, namespace uint64, pack *blockpb.P
 // Send sends each of some shards once, to the store and under the name that its receipt gives. Small ones that go to one
 // store share a message and a sync. Each receipt holds if its error is nil. Otherwise its name is spent (rule 1).
 func (p *Packs) Send(ctx context.Context, namespace uint64, receipts []*blockpb.Shard, shards [][]byte) []error {
+	return sendShards(ctx, p.stores, namespace, receipts, shards)
+}
+
+// SendRepairs is Send for shards that may use the room which stores keep for repair.
+func (p *Packs) SendRepairs(ctx context.Context, namespace uint64, receipts []*blockpb.Shard, shards [][]byte) []error {
+	return sendShards(ctx, p.stores.Repairing(), namespace, receipts, shards)
+}
+
+func sendShards(ctx context.Context, stores *store.Client, namespace uint64, receipts []*blockpb.Shard, shards [][]byte) []error {
 	failures, small := make([]error, len(receipts)), map[transport.Peer][]int{}
 	var sending sync.WaitGroup
 	defer sending.Wait()
@@ -156,7 +165,7 @@ func (p *Packs) Send(ctx context.Context, namespace uint64, receipts []*blockpb.
 		case receipt.GetReplacement() == nil || receipt.Incarnation == 0:
 			failures[i] = errs.New(errs.Invalid, "each shard to send needs an ID of its own and an incarnation of a store")
 		case len(shards[i]) > store.SmallBytes || ctx.Err() != nil:
-			p.stores.Start(ctx, holder(receipt), name(i), shards[i], timeoutFor(len(shards[i])*len(shards)), settle(i))
+			stores.Start(ctx, holder(receipt), name(i), shards[i], timeoutFor(len(shards[i])*len(shards)), settle(i))
 		default:
 			small[holder(receipt)] = append(small[holder(receipt)], i)
 		}
@@ -168,7 +177,7 @@ func (p *Packs) Send(ctx context.Context, namespace uint64, receipts []*blockpb.
 				i := rest[len(puts)]
 				puts, bytes = append(puts, store.Put{Name: name(i), Data: shards[i]}), bytes+len(shards[i])
 			}
-			p.stores.StartAll(to, puts, timeoutFor(store.SmallBytes), settle(rest[:len(puts)]...))
+			stores.StartAll(to, puts, timeoutFor(store.SmallBytes), settle(rest[:len(puts)]...))
 			rest = rest[len(puts):]
 		}
 	}

@@ -65,6 +65,15 @@ func (l *accounts) forget(id segmentID) {
 	delete(l.bySegment, id)
 }
 
+func (l *accounts) wasteBytes() (bytes int64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, a := range l.bySegment {
+		bytes += a.wasteBytes()
+	}
+	return bytes
+}
+
 // all returns the accounts, oldest first.
 func (l *accounts) all() []account {
 	l.mu.Lock()

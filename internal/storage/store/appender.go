@@ -133,8 +133,9 @@ func (w *writer) writeAll(t *tail, parcels []*parcel) {
 func (w *writer) admit(bytes int) error {
 	if time.Since(w.roomyAt) >= roomyFor {
 		free, err := w.disk.freeBytes()
+		free -= w.disk.holdings.keptBytes()
 		if err != nil || free < int64(bytes) {
-			return w.disk.admit(bytes)
+			return w.disk.admitShards(bytes, asClient)
 		}
 		if free > roomyBytes {
 			w.roomyAt = time.Now()
@@ -155,8 +156,8 @@ func (w *writer) sift(batchBytes int) []*parcel {
 	wanted, noRoom := w.batch[:0], w.admit(batchBytes)
 	for _, p := range w.batch {
 		refusal := noRoom
-		if p.makesRoom && noRoom != nil {
-			refusal = w.disk.admitShards(batchBytes, true)
+		if p.claim != asClient && noRoom != nil {
+			refusal = w.disk.admitShards(batchBytes, p.claim)
 		}
 		if refusal = cmp.Or(p.refusal, refusal, err); refusal != nil && !p.copies() {
 			w.finish(p, refusal)

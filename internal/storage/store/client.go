@@ -27,19 +27,22 @@ var edges = poison.Pool{New: func() any { return new([pieceBytes]byte) }}
 // Client puts shards into stores and gets them back. It computes the checksums and it checks them, so
 // nothing in between has to be trusted. It is safe for concurrent use.
 type Client struct {
-	net       *transport.Net
-	makesRoom bool
-	life      Life
+	net   *transport.Net
+	claim claim
+	life  Life
 }
 
 // NewClient returns a client that reaches stores through net.
 func NewClient(net *transport.Net) *Client { return &Client{net: net} }
 
 // MakingRoom returns a client for shards that let larger ones be erased. A store that is full takes those into its reserve.
-func (c *Client) MakingRoom() *Client { return &Client{c.net, true, c.life} }
+func (c *Client) MakingRoom() *Client { return &Client{c.net, asMakingRoom, c.life} }
+
+// Repairing returns a client for shards that may use the room which stores keep for repair.
+func (c *Client) Repairing() *Client { return &Client{c.net, asRepair, c.life} }
 
 // For returns a client for shards of a life other than Young.
-func (c *Client) For(life Life) *Client { return &Client{c.net, c.makesRoom, life} }
+func (c *Client) For(life Life) *Client { return &Client{c.net, c.claim, life} }
 
 // Start sends a shard and never blocks. done is called exactly once and must not block. It gets nil only after
 // that incarnation has synced the shard: that is the receipt. A name that was sent before gets errs.Conflict,
@@ -67,7 +70,7 @@ func (c *Client) StartSummed(ctx context.Context, to transport.Peer, shard Put, 
 			if sums == nil {
 				sums = seedOf(shard.Name).sums(data)
 			}
-			put := &storepb.Put{Format: wireFormat, Name: encodeName(shard.Name), Size: uint32(len(data)), MakesRoom: c.makesRoom}
+			put := &storepb.Put{Format: wireFormat, Name: encodeName(shard.Name), Size: uint32(len(data)), MakesRoom: c.claim == asMakingRoom, Repairs: c.claim == asRepair}
 			done(c.putStream(ctx, to, put, sums, data))
 		}()
 	default:
@@ -84,7 +87,7 @@ type Put struct {
 // StartAll is Start for shards of at most SmallBytes, which share one message and one sync. The receipt is for all of
 // them, and an error says nothing of any. Their bytes are copied before it returns.
 func (c *Client) StartAll(to transport.Peer, shards []Put, timeout time.Duration, done func(error)) {
-	put := &putAll{storepb.Put{Format: wireFormat, Name: encodeName(shards[0].Name), MakesRoom: c.makesRoom, Life: uint32(c.life)}, shards}
+	put := &putAll{storepb.Put{Format: wireFormat, Name: encodeName(shards[0].Name), MakesRoom: c.claim == asMakingRoom, Repairs: c.claim == asRepair, Life: uint32(c.life)}, shards}
 	c.net.Go(to, transport.Calls, kindPut, put, timeout, func(response []byte, err error) {
 		if err == nil {
 			err = parseAnswer(response, &storepb.Receipt{})

@@ -23,7 +23,7 @@ func filledRig(t *testing.T, fs *faultFS) *rig {
 		}
 		if name, data := nameOf(serial), content(serial, crashBytes); hasOwnFile(serial) {
 			body := bytes.NewReader(append(seedOf(name).sums(data), data...))
-			must(t, r.store.putLarge(t.Context(), name, crashBytes, false, body))
+			must(t, r.store.putLarge(t.Context(), name, crashBytes, asClient, body))
 		} else {
 			must(t, <-r.start(serial, data))
 		}

@@ -56,6 +56,7 @@ type disk struct {
 
 	faults     faults
 	accounts   accounts
+	holdings   holdings
 	readers    sharedFiles
 	spent      spentFiles
 	churnBytes atomic.Int64 // of records that were put or purged
@@ -69,6 +70,7 @@ func newDisk(c Config) *disk {
 		fs: lossyFS{c.FS}, dir: c.Dir, folders: map[string]string{}, reserveBytes: c.ReserveBytes, indexBytes: int(c.IndexMemoryBytes),
 		log: cmp.Or(c.Log, slog.Default()), closing: make(chan struct{}), synced: c.Synced,
 		spent:    spentFiles{reading: map[block.ShardName]int{}},
+		holdings: holdings{leaving: map[block.ShardName]bool{}},
 		readers:  sharedFiles{open: map[fileID]*sharedFile{}},
 		accounts: accounts{bySegment: map[segmentID]account{}}, faults: faults{shards: map[block.ShardName]struct{}{}},
 	}
@@ -139,10 +141,10 @@ func (d *disk) freeBytes() (int64, error) {
 }
 
 // admit returns why that many more bytes may not be written.
-func (d *disk) admit(bytes int) error { return d.admitShards(bytes, false) }
+func (d *disk) admit(bytes int) error { return d.admitShards(bytes, asRepair) }
 
-// admitShards lets those that make room use the reserve, but for the half that the logs and tables need to record that.
-func (d *disk) admitShards(bytes int, makeRoom bool) error {
+// admitShards is admit for shards with any claim.
+func (d *disk) admitShards(bytes int, c claim) error {
 	if err := d.writable(); err != nil {
 		return err
 	}
@@ -150,11 +152,14 @@ func (d *disk) admitShards(bytes int, makeRoom bool) error {
 	if err != nil {
 		return coded(err)
 	}
-	if makeRoom {
+	if c == asMakingRoom {
 		free += d.reserveBytes - min(d.reserveBytes/2, maxKeptBytes)
 	}
 	if free < int64(bytes) {
 		return errs.New(errs.Full, "the store's disk is full, but for its reserve of %d bytes", d.reserveBytes)
+	}
+	if kept := d.holdings.keptBytes(); c == asClient && free-kept < int64(bytes) {
+		return errs.New(errs.Full, "the store's disk is full, but for %d bytes that are kept for repair", kept)
 	}
 	return nil
 }

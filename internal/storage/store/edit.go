@@ -28,6 +28,8 @@ type edit struct {
 	emptied []stamp             // of the lots that have gone
 	// droppedNames were in the rows of lots that have gone. Each took about as much room as a shard's row.
 	droppedNames int
+	// bytes is how much the store's holdings change.
+	bytes shardBytes
 }
 
 // maxUnsavedRuns are few enough for Pebble to take in about a millisecond, for which a receipt may wait.
@@ -46,6 +48,7 @@ func (x *index) edit(change func(*edit) error) error {
 		return err
 	}
 	x.recent.apply(e.changes)
+	x.disk.holdings.add(e.bytes)
 	x.disk.accounts.addLive(e.live) // only now, since a segment may be removed once its count is zero
 	for id, change := range e.live {
 		if x.recounted[id] = struct{}{}; change < 0 && x.disk.accounts.account(id).dead() {
@@ -240,6 +243,9 @@ func (e *edit) load(first block.ShardName) (*run, error) {
 // replace changes the row of the shard that was last looked for. The zero place stands for no row.
 func (e *edit) replace(name block.ShardName, before, after place) {
 	e.changes = append(e.changes, change{e.last, name, after, before.at != after.at})
+	e.bytes.add(before, -1)
+	e.bytes.add(after, +1)
+	e.saved.index.disk.holdings.noteLeft(name, before, after)
 	if before.at != after.at {
 		e.tally(before, -1)
 		e.tally(after, +1)

@@ -53,6 +53,12 @@ func (f *faults) noteLoss() {
 	f.losses++
 }
 
+func (f *faults) lossesEver() uint64 {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.losses
+}
+
 // Faults returns the shards that the store has found missing, corrupt or cut short, until they are passed to
 // FaultsReported. Some may be garbage, or never have had a receipt.
 func (s *Store) Faults() []block.ShardName {
@@ -177,6 +183,7 @@ func (d *disk) retractWhole() error {
 // vouch leaves that note, if it is true.
 func (s *Store) vouch() {
 	if s.Losses() == 0 && len(s.Faults()) == 0 && s.disk.failure() == nil {
+		s.closeVerified()
 		s.disk.writeNote(wholeNote, s.disk.outline())
 	}
 }

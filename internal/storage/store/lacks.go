@@ -132,6 +132,18 @@ func (s *Store) serveLacks(_ transport.Peer, request []byte, reply transport.Rep
 			reply(nil, errs.New(errs.Invalid, "the store got a malformed list of names, or one of an unknown format"))
 			return
 		}
+		if asked.Listed != nil {
+			names := slices.Clone(asked.Names)
+			s.withListing(asked.Listed, reply, func(l *listing) {
+				answer, err := s.answerByListing(l, names)
+				if err != nil {
+					reply(nil, err)
+					return
+				}
+				reply(answer, nil)
+			})
+			return
+		}
 		if err := s.enter(); err != nil {
 			reply(nil, err)
 			return
@@ -183,6 +195,11 @@ func (c *Client) Lacks(ctx context.Context, on transport.Peer, names []byte) ([]
 }
 
 func (c *Client) askLacks(ctx context.Context, on transport.Peer, asked *storepb.Lacks) ([]byte, error) {
+	answer, err := c.callLacks(ctx, on, asked)
+	return answer.GetNames(), err
+}
+
+func (c *Client) callLacks(ctx context.Context, on transport.Peer, asked *storepb.Lacks) (*storepb.Lacking, error) {
 	response, err := c.net.Call(ctx, on, transport.Calls, kindLacks, asked)
 	if err != nil {
 		return nil, err
@@ -194,5 +211,5 @@ func (c *Client) askLacks(ctx context.Context, on transport.Peer, asked *storepb
 	if len(answer.Names)%block.ShardNameBytes != 0 {
 		return nil, errors.New("a store has listed a malformed name")
 	}
-	return answer.Names, nil
+	return &answer, nil
 }

@@ -24,7 +24,7 @@ const (
 func (d *disk) largePath(name block.ShardName) string { return d.path(largeDir, name.String()) }
 
 // putLarge keeps a shard in a file of its own. body is its sums and then its bytes.
-func (s *Store) putLarge(ctx context.Context, name block.ShardName, size int, makesRoom bool, body io.Reader) error {
+func (s *Store) putLarge(ctx context.Context, name block.ShardName, size int, c claim, body io.Reader) error {
 	if err := s.claim(name); err != nil {
 		return err
 	}
@@ -33,9 +33,9 @@ func (s *Store) putLarge(ctx context.Context, name block.ShardName, size int, ma
 		return err
 	}
 	s.disk.promisedBytes.Add(int64(size))
-	u := upload{store: s, header: header{kindBytes, size, name}, makesRoom: makesRoom, promisedBytes: size, ticket: s.pacing.ticket()}
+	u := upload{store: s, header: header{kindBytes, size, name}, claim: c, promisedBytes: size, ticket: s.pacing.ticket()}
 	defer func() { u.keepPromise(u.promisedBytes) }()
-	err := s.disk.admitShards(0, makesRoom)
+	err := s.disk.admitShards(0, c)
 	if err != nil {
 		return err
 	}
@@ -73,7 +73,7 @@ type upload struct {
 	header
 	store         *Store
 	file          tempFile
-	makesRoom     bool
+	claim         claim
 	promisedBytes int
 	ticket        uint64
 	checker       checker
@@ -166,7 +166,7 @@ func (u *upload) place() error {
 	logged := make(chan error, 1)
 	s.appender.add(&parcel{
 		entries: []entry{{header: header{kindFile, u.size, u.name}}}, records: make([]byte, headerBytes+endBytes),
-		life: Lasting, makesRoom: u.makesRoom, done: func(err error) { logged <- err },
+		life: Lasting, claim: max(u.claim, asRepair), done: func(err error) { logged <- err },
 	})
 	if err := <-logged; err != nil {
 		return err

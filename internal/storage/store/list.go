@@ -128,32 +128,49 @@ func (s *Store) serveList(_ transport.Peer, request []byte, reply transport.Repl
 		if err == nil && list.Limit > listPageShards+1 {
 			err = errs.New(errs.Invalid, "%d shards are too many to list at once", list.Limit)
 		}
-		var shards []Shard
-		if err == nil {
-			q := s.verifier()
-			defer q.close()
-			shards, err = s.list(from, int(list.Limit), func(name block.ShardName, p place) (bool, error) { return s.sees(q, name, p) })
-		}
-		if err != nil {
+		switch {
+		case err != nil:
 			reply(nil, err)
-			return
+		case list.Listed != nil:
+			s.withListing(list.Listed, reply, func(l *listing) { s.answerList(from, int(list.Limit), l, reply) })
+		default:
+			s.answerList(from, int(list.Limit), nil, reply)
 		}
-		listing := &storepb.Listing{Format: wireFormat}
-		for _, sh := range shards {
-			listing.Shards = append(listing.Shards,
-				&storepb.Listing_Shard{Name: encodeName(sh.Name), Size: uint32(sh.Bytes), Trashed: sh.Trashed})
-		}
-		reply(listing, nil)
 	})
+}
+
+// answerList opens each shard, but for those that a listing shows, if there is one.
+func (s *Store) answerList(from block.ShardName, limit int, l *listing, reply transport.Reply) {
+	q := s.verifier()
+	defer q.close()
+	shards, err := s.list(from, limit, func(name block.ShardName, p place) (bool, error) {
+		if l != nil && s.listed(l, name, p) {
+			return true, s.disk.checkAlive()
+		}
+		return s.sees(q, name, p)
+	})
+	if err != nil {
+		reply(nil, err)
+		return
+	}
+	answer := &storepb.Listing{Format: wireFormat}
+	for _, sh := range shards {
+		answer.Shards = append(answer.Shards, &storepb.Listing_Shard{Name: encodeName(sh.Name), Size: uint32(sh.Bytes), Trashed: sh.Trashed})
+	}
+	reply(answer, nil)
 }
 
 // List is Store.List on another node, which also leaves out the shards that Lacks would name.
 func (c *Client) List(ctx context.Context, on transport.Peer, from block.ShardName, limit int) ([]Shard, error) {
+	return c.list(ctx, on, from, limit, func() *storepb.ListingAge { return nil })
+}
+
+func (c *Client) list(ctx context.Context, on transport.Peer, from block.ShardName, limit int, age func() *storepb.ListingAge) ([]Shard, error) {
 	var shards []Shard
 	for len(shards) < limit {
 		// One more than is kept, to learn where the next page begins.
 		keep := min(limit-len(shards), listPageShards)
-		page, err := c.listPage(ctx, on, from, keep+1)
+		page, err := c.listPage(ctx, on, &storepb.List{Format: wireFormat, Name: encodeName(from), Limit: uint32(keep + 1), Listed: age()})
 		if err != nil {
 			return nil, err
 		}
@@ -165,8 +182,7 @@ func (c *Client) List(ctx context.Context, on transport.Peer, from block.ShardNa
 	return shards, nil
 }
 
-func (c *Client) listPage(ctx context.Context, on transport.Peer, from block.ShardName, limit int) ([]Shard, error) {
-	list := &storepb.List{Format: wireFormat, Name: encodeName(from), Limit: uint32(limit)}
+func (c *Client) listPage(ctx context.Context, on transport.Peer, list *storepb.List) ([]Shard, error) {
 	response, err := c.net.Call(ctx, on, transport.Calls, kindList, list)
 	if err != nil {
 		return nil, err

@@ -13,10 +13,10 @@ import (
 type parcel struct {
 	entries []entry
 	// records are followed by endBytes. They are written from where they lie, once each has been given its header.
-	records   []byte
-	life      Life
-	makesRoom bool
-	done      func(error)
+	records []byte
+	life    Life
+	claim   claim
+	done    func(error)
 
 	refusal error
 	// So many of the entries have been written, and of the records' bytes.

@@ -38,6 +38,8 @@ type scrubber struct {
 	used time.Duration
 	// began is when the pass would have begun, had the store been open all the while.
 	began time.Time
+	// firstSegment is the oldest that took records when the pass began, or 0 if that was before the start.
+	firstSegment segmentID
 	// weightLeft was last counted at weighedAt of the pass's time. credit is the weight that is due to be read.
 	weightLeft, credit float64
 	weighedAt          time.Duration
@@ -52,6 +54,9 @@ func (s *Store) Scrub(ctx context.Context, every time.Duration) {
 	defer s.leave()
 	sc := &scrubber{Store: s, every: every, tick: max(time.Millisecond, min(maxScrubTick, every/minScrubSteps)), weighedAt: -every}
 	sc.load()
+	if sc.next == (block.ShardName{}) {
+		sc.firstSegment = s.disk.oldestOpenSegment()
+	}
 	defer sc.save()
 	ticker := pulse.NewTicker(sc.tick)
 	defer ticker.Stop()
@@ -130,6 +135,8 @@ func (sc *scrubber) step(ctx context.Context, elapsed time.Duration) error {
 			if over {
 				sc.next, sc.used, sc.weighedAt = block.ShardName{}, 0, -sc.every
 				sc.scrubPasses.Add(1)
+				sc.advanceVerified(sc.firstSegment)
+				sc.firstSegment = sc.disk.oldestOpenSegment()
 				sc.beginAt(time.Now())
 			}
 			break

@@ -32,6 +32,7 @@ func (s *Store) Serve(net *transport.Net) {
 	net.Handle(kindGetMany, s.serveGetMany)
 	net.Handle(kindList, s.serveList)
 	net.Handle(kindLacks, s.serveLacks)
+	net.Handle(kindLeaving, s.serveLeaving)
 	net.HandleStream(kindPutStream, bounded(s.uploads, s.servePutStream))
 	net.HandleStream(kindGetStream, bounded(s.downloads, s.serveGetStream))
 }
@@ -125,7 +126,7 @@ func (s *Store) acceptPuts(request []byte) (*parcel, error) {
 		s.leave()
 		return nil, err
 	}
-	return &parcel{entries: entries, records: put.Records, life: min(Life(put.Life), Enduring), makesRoom: put.MakesRoom}, nil
+	return &parcel{entries: entries, records: put.Records, life: min(Life(put.Life), Enduring), claim: claimOf(put.MakesRoom, put.Repairs)}, nil
 }
 
 func (s *Store) servePutStream(ctx context.Context, _ transport.Peer, header []byte, body io.Reader, w io.Writer) error {
@@ -137,7 +138,7 @@ func (s *Store) servePutStream(ctx context.Context, _ transport.Peer, header []b
 	if put.Size > block.MaxBytes {
 		return errTooLarge(int(put.Size))
 	}
-	if err := s.putLarge(ctx, name, int(put.Size), put.MakesRoom, body); err != nil {
+	if err := s.putLarge(ctx, name, int(put.Size), claimOf(put.MakesRoom, put.Repairs), body); err != nil {
 		return err
 	}
 	s.noteFresh(name)

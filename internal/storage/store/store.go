@@ -19,6 +19,7 @@
 //	index/     name → place, the trash, and each segment's live bytes; derived from the log, and rebuilt from it if damaged
 //	temp/      files that are not in place yet, and ballast; emptied at each start
 //	scrub      how far scrubbing has got
+//	verified   from level 3: the segment from which a crash puts shards in doubt
 //	whole      left by Close, for the next Open to tell whether anything has gone since
 package store
 
@@ -76,6 +77,8 @@ type Store struct {
 	appender *appender
 	tidier   *tidier
 	trash    trash
+	listings listings
+	verified verified
 	reads    chan func()
 	readers  sync.WaitGroup
 	eraEnded atomic.Pointer[func(namespace, lease uint64) bool]
@@ -132,8 +135,14 @@ func openOnDisk(c Config) (*Store, error) {
 	}
 	if c.AcceptLoss {
 		s.disk.faults.noteLoss()
+		s.verified.doubting, s.verified.point = true, 0
 	}
 	s.tidier = startTidier(s.disk, s.index, s.appender, cmp.Or(c.TidyEvery, defaultTidyEvery))
+	s.busy.Go(func() {
+		if err := s.index.countHoldings(); err != nil {
+			s.disk.log.Warn("could not add up the store's shards", "dir", s.disk.dir, "error", err)
+		}
+	})
 	return s, nil
 }
 
@@ -188,6 +197,7 @@ func (s *Store) recover() (err error) {
 		return err
 	}
 	s.disk.checkWhole(isNew)
+	s.loadVerified(isNew, last)
 	if s.trash.base, err = s.index.newestStamp(); err != nil {
 		return err
 	}
@@ -197,15 +207,6 @@ func (s *Store) recover() (err error) {
 	}
 	s.appender = startAppender(s.disk, s.index, last)
 	return nil
-}
-
-// FreeBytes returns the room for shards, beyond the reserve. A disk that is out of use has none.
-func (s *Store) FreeBytes() uint64 {
-	free, err := s.disk.freeBytes()
-	if err != nil || s.disk.writable() != nil {
-		return 0
-	}
-	return uint64(max(0, free))
 }
 
 // Err returns why the disk is out of use for writes, or nil if it is not.

@@ -301,7 +301,7 @@ func TestAClosedStoreHoldsNoFileAndNeverSaysNotFound(t *testing.T) {
 	}
 	body, sender := io.Pipe()
 	stalled := make(chan error, 1)
-	go func() { stalled <- r.store.putLarge(t.Context(), nameOf(8), SmallBytes+1, false, body) }()
+	go func() { stalled <- r.store.putLarge(t.Context(), nameOf(8), SmallBytes+1, asClient, body) }()
 	data := content(8, SmallBytes+1)
 	_, err := sender.Write(seedOf(nameOf(8)).sums(data))
 	must(t, err)

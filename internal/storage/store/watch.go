@@ -43,6 +43,7 @@ func (s *Store) SetHung(hung bool) {
 	if hung {
 		s.disk.log.Error("the disk hangs, and the store takes no shards until it answers", "dir", s.disk.dir)
 	} else {
+		s.listings.dropOlder(time.Now())
 		s.disk.log.Info("the store's disk answers again", "dir", s.disk.dir)
 	}
 }

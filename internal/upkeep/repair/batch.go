@@ -279,6 +279,7 @@ func (c *batch) replace(ctx context.Context, stored []*task) error {
 			continue
 		}
 		c.tally.made++
+		c.tellLeaving(stored[i].job)
 		c.repairedShards.Add(uint64(len(stored[i].job.Places)))
 		c.repairedBytes.Add(shardBytesOf(stored[i].job))
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/pulse"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/metadata/host"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
 	"github.com/tidewater-imaging/varve/internal/storage/store"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -28,6 +29,8 @@ const (
 	finalPoll = 2 * time.Second
 	// A node's first whole check of a namespace waits up to this long, and so stays out of the way of an election.
 	firstCheckWithin = time.Minute
+	// The checks of thousands of namespaces share a store's listing, up to this age. A store never uses one from before a crash or a loss.
+	sharedListingAge = time.Minute
 )
 
 // check is one inventory check of a namespace's stores, which may be left and taken up again between pages.
@@ -41,6 +44,8 @@ type check struct {
 	missed bool
 	// doubted is set once a page has been had from this replica alone that the voters should have seen.
 	doubted bool
+	// listedSince is how old the stores' listings of their folders may be. It is zero below level 3, where they open every shard.
+	listedSince time.Time
 }
 
 // page puts to the voters what may end in Checked, after which nobody looks again. If that fails, this replica's page still finds shards to mend.
@@ -68,6 +73,9 @@ func (r *check) advance(ctx context.Context, c Config, group uint64) (over bool,
 	inventories := answer.Inventories.GetStores()
 	if r.stores == nil {
 		r.stores = map[uint32]*pb.Inventory{}
+		if c.Maps.Map().ClusterLevel() >= level.Three {
+			r.listedSince = time.Now().Add(-min(sharedListingAge, c.InventoryEvery/8))
+		}
 		for _, inventory := range inventories {
 			r.stores[inventory.Node] = &pb.Inventory{Node: inventory.Node, Incarnation: inventory.Incarnation, CrashIndex: inventory.CrashIndex, Final: inventory.Final}
 		}
@@ -75,7 +83,7 @@ func (r *check) advance(ctx context.Context, c Config, group uint64) (over bool,
 	inventories = slices.DeleteFunc(inventories, func(inventory *pb.Inventory) bool {
 		return r.stores[inventory.Node].GetIncarnation() != inventory.Incarnation
 	})
-	lacking, answered := askStores(ctx, c.Net, inventories)
+	lacking, answered := askStores(ctx, c.Net, inventories, r.listedSince)
 	for names := range slices.Chunk(lacking, reportsPerEntry*block.ShardNameBytes) {
 		if _, err := c.propose(ctx, group, &pb.Command{Op: &pb.Command_Report{Report: &pb.Report{Names: names}}}); err != nil {
 			return false, err
@@ -88,7 +96,7 @@ func (r *check) advance(ctx context.Context, c Config, group uint64) (over bool,
 }
 
 // askStores returns the names that stores say they lack, and which stores said. Silence is never absence.
-func askStores(ctx context.Context, net *transport.Net, inventories []*pb.Inventory) (lacking []byte, answered map[uint32]bool) {
+func askStores(ctx context.Context, net *transport.Net, inventories []*pb.Inventory, listedSince time.Time) (lacking []byte, answered map[uint32]bool) {
 	var mu sync.Mutex
 	var asking sync.WaitGroup
 	answered = map[uint32]bool{}
@@ -97,7 +105,7 @@ func askStores(ctx context.Context, net *transport.Net, inventories []*pb.Invent
 			if len(inventory.Names) > 0 && net.Suspect(inventory.Node) {
 				return
 			}
-			names, err := askStore(ctx, net, inventory)
+			names, err := askStore(ctx, net, inventory, listedSince)
 			mu.Lock()
 			defer mu.Unlock()
 			lacking, answered[inventory.Node] = append(lacking, names...), err == nil
@@ -108,7 +116,10 @@ func askStores(ctx context.Context, net *transport.Net, inventories []*pb.Invent
 }
 
 // askStore asks about a few names at a time. A slow disk could not look at a whole page in the time that a silent one is given.
-func askStore(ctx context.Context, net *transport.Net, inventory *pb.Inventory) (lacking []byte, err error) {
+func askStore(ctx context.Context, net *transport.Net, inventory *pb.Inventory, listedSince time.Time) (lacking []byte, err error) {
+	if !listedSince.IsZero() {
+		return store.NewClient(net).LacksSince(ctx, transport.Peer{Node: inventory.Node, Incarnation: inventory.Incarnation}, inventory.Names, listedSince, answerTimeout)
+	}
 	for names := range slices.Chunk(inventory.Names, store.PromptShards*block.ShardNameBytes) {
 		ctx, cancel := context.WithTimeout(ctx, answerTimeout)
 		some, err := store.NewClient(net).Lacks(ctx, transport.Peer{Node: inventory.Node, Incarnation: inventory.Incarnation}, names)

@@ -43,8 +43,10 @@ type planner struct {
 	Config
 	leases                               *leases.Keeper
 	repairedShards, repairedBytes, needs atomic.Uint64
-	finished                             chan func()
-	working                              sync.WaitGroup
+	// repairing counts the batches that are under way, which the balancer's are not among.
+	repairing atomic.Int32
+	finished  chan func()
+	working   sync.WaitGroup
 
 	// Only run's goroutine touches these.
 	searches map[subject]*search
@@ -76,6 +78,7 @@ func newPlanner(c Config) *planner {
 func (p *planner) run(ctx context.Context) {
 	defer p.leases.Close()
 	defer p.working.Wait()
+	p.working.Go(func() { balance(ctx, p) })
 	poll, scan := pulse.NewTicker(pollInterval), time.NewTimer(pollInterval)
 	defer poll.Stop()
 	defer scan.Stop()
@@ -253,8 +256,10 @@ func (p *planner) workPage(ctx context.Context, s *search, next *pass) (jobs int
 	for _, need := range needs {
 		p.taken[keyOf(s.group, need)] = true
 	}
+	p.repairing.Add(1)
 	p.working.Go(func() {
 		c.run(ctx)
+		p.repairing.Add(-1)
 		select {
 		case <-ctx.Done():
 		case p.finished <- func() {

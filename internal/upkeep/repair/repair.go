@@ -1,5 +1,6 @@
 // Package repair owns the return of packs to full protection. On a namespace's leader, a planner finds what packs
-// need, and an inventory check finds the shards that stores have forgotten. On a store, a worker rebuilds shards.
+// need, and an inventory check finds the shards that stores have forgotten. A balancer there moves shards from full
+// disks to empty ones. On a store, a worker rebuilds shards.
 //
 // It promises that a new shard is coded from bytes that match their hashes, and enters only through the gate
 // (rule 6); that the packs nearest to loss go first, across namespaces and leaders; that a store keeps to its
@@ -47,6 +48,8 @@ type Config struct {
 	BytesPerSecond int64
 	// Moved, if set, returns what the store has done so far to re-code and compact, which comes out of the same budget.
 	Moved func() (bytes, shards, batches uint64)
+	// HeldBytes, if set, returns the size of the store's shards.
+	HeldBytes func() uint64
 	// InventoryEvery is how often stores are asked for all that a namespace's rows name.
 	InventoryEvery time.Duration
 	Log            *slog.Logger

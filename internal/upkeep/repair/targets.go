@@ -6,6 +6,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/blocks"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -29,14 +30,22 @@ func jobFor(m *cluster.Map, need *pb.Need, usable func(node uint32) bool) (*repa
 	if len(stores) == 0 {
 		return nil, err
 	}
-	job := &repairpb.Job{Pack: need.Pack, Places: places, Copies: true}
+	return newJob(m, need.Pack, places, stores), nil
+}
+
+func newJob(m *cluster.Map, pack *blockpb.Pack, places []uint32, stores []*clusterpb.Node) *repairpb.Job {
+	job := &repairpb.Job{Pack: pack, Places: places, Copies: true}
 	for i, store := range stores {
-		old := need.Pack.Shards[places[i]]
+		old := pack.Shards[places[i]]
 		job.Copies = job.Copies && canBeCopied(m, old)
 		job.Shards = append(job.Shards, &blockpb.Shard{Node: store.Id, Incarnation: store.Incarnation, Send: uint32(i), Hash: old.Hash})
 	}
-	return job, nil
+	return job
 }
+
+// mayUseKeptRoom reports whether work of a rank may take the room that is kept for repair. A zone's outage would use it all up,
+// for shards that will most likely be back, and leave none for a disk that dies meanwhile.
+func mayUseKeptRoom(rank uint32) bool { return !ofOutage(rank) && rank < blocks.RankShare }
 
 func canBeCopied(m *cluster.Map, shard *blockpb.Shard) bool {
 	node := m.Node(shard.Node)
@@ -44,11 +53,18 @@ func canBeCopied(m *cluster.Map, shard *blockpb.Shard) bool {
 }
 
 func storesFor(m *cluster.Map, need *pb.Need, places []uint32, usable func(node uint32) bool) ([]*clusterpb.Node, error) {
-	if need.To == 0 {
-		return m.Spares(need.Pack, places, usable)
+	shardBytes := uint64(block.ShardBytes(need.Pack.Scheme, int(need.Pack.Size)))
+	able := func(node uint32) bool {
+		return (mayUseKeptRoom(need.Rank) || m.Node(node).FreeBytes >= shardBytes) && (usable == nil || usable(node))
 	}
-	to, shardBytes := m.Node(need.To), block.ShardBytes(need.Pack.Scheme, int(need.Pack.Size))
-	if !to.GetStore() || to.Down || to.Draining || to.FreeBytes < uint64(shardBytes) || usable != nil && !usable(to.Id) {
+	switch {
+	case need.Rank == blocks.RankBalance:
+		return nil, errs.New(errs.Unavailable, "a move that evens the disks out has only one place to go")
+	case need.To == 0:
+		return m.Spares(need.Pack, places, able)
+	}
+	to := m.Node(need.To)
+	if !to.GetStore() || to.Down || to.Draining || cluster.InMaintenance(to) || !able(to.Id) {
 		return nil, errs.New(errs.Unavailable, "node %d cannot take its share", need.To)
 	}
 	return []*clusterpb.Node{to}, nil

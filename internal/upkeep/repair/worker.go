@@ -11,6 +11,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/blocks"
 	"github.com/tidewater-imaging/varve/internal/storage/packs"
 	"github.com/tidewater-imaging/varve/internal/storage/store"
@@ -30,6 +31,8 @@ const (
 	maxCountedCores = 3
 	// Packs that only move, or whose zone is away, get one part in so many of the budget.
 	moveShare = 2
+	// Evening the disks out can take weeks, and hurries nobody. It pays so many times its cost out of that part.
+	balanceCost = 2
 	// A worker that is out of budget sleeps at least this long, so that jobs begin together and share messages and syncs.
 	stride = 20 * time.Millisecond
 	// Small jobs that begin together take about this much of the budget.
@@ -240,6 +243,9 @@ func (b *request) rooms() int {
 
 // hasRoom reports whether a batch's next job may begin a handful.
 func (w *worker) hasRoom(b *request) bool {
+	if b.Rank == blocks.RankBalance && w.aheadOfItsRecord() {
+		return false
+	}
 	return w.runningJobs < b.rooms()*maxRunningJobs && w.hasMemory(b)
 }
 
@@ -296,9 +302,12 @@ func (w *worker) start(ctx context.Context, b *request, now time.Time) {
 	if b.Rank >= blocks.RankOutage {
 		w.moveBudget.spend(now, float64(cost))
 	}
+	if b.Rank == blocks.RankBalance {
+		w.moveBudget.spend(now, float64(cost)*(balanceCost-1))
+	}
 	jobs := b.Jobs[first:b.started]
 	w.jobs.Go(func() {
-		outcomes := w.rebuild(ctx, b.Namespace, jobs)
+		outcomes := w.rebuild(ctx, b.Batch, jobs)
 		w.mu.Lock()
 		defer w.mu.Unlock()
 		for i, job := range jobs {
@@ -310,20 +319,24 @@ func (w *worker) start(ctx context.Context, b *request, now time.Time) {
 	})
 }
 
-func (w *worker) rebuild(ctx context.Context, group uint64, jobs []*repairpb.Job) []*repairpb.Outcome {
+func (w *worker) rebuild(ctx context.Context, of *repairpb.Batch, jobs []*repairpb.Job) []*repairpb.Outcome {
 	ctx, cancel := context.WithTimeout(ctx, timeoutFor(jobs[0]))
 	defer cancel()
 	outcomes := make([]*repairpb.Outcome, len(jobs))
 	var receipts []*blockpb.Shard
 	var shards [][]byte
-	for i, rebuilt := range w.fetch(ctx, group, jobs) {
+	for i, rebuilt := range w.fetch(ctx, of.Namespace, jobs) {
 		if rebuilt.Err != nil {
 			outcomes[i] = &repairpb.Outcome{Kind: repairpb.Outcome_KIND_UNREAD, Error: errs.From(rebuilt.Err, errs.Unavailable)}
 			continue
 		}
 		receipts, shards = append(receipts, jobs[i].Shards...), append(shards, rebuilt.Shards...)
 	}
-	failures := w.Packs.Send(ctx, group, receipts, shards)
+	send := w.Packs.Send
+	if mayUseKeptRoom(of.Rank) && w.Maps.Map().ClusterLevel() >= level.Three {
+		send = w.Packs.SendRepairs
+	}
+	failures := send(ctx, of.Namespace, receipts, shards)
 	for i, job := range jobs {
 		if outcomes[i] == nil {
 			outcomes[i], failures = w.outcomeOf(job, failures), failures[len(job.Shards):]

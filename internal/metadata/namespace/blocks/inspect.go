@@ -24,8 +24,10 @@ const (
 	RankDrain = 100 + iota
 	// RankCrowded is for one with more shards in a zone than the cluster calls for.
 	RankCrowded
-	// RankShare is for one that owes a shard to a new node. It alone may be left undone.
+	// RankShare is for one that owes a shard to a new node. It may be left undone.
 	RankShare
+	// RankBalance is no need, but that of a move which only evens the disks out.
+	RankBalance
 )
 
 const (
@@ -39,6 +41,14 @@ const (
 func Inspect(rows *tables.Reader, h *pb.Header, q *pb.Inspect) *pb.Inspection {
 	found := &pb.Inspection{Counts: map[uint32]uint64{}, TroubleIndex: h.TroubleIndex}
 	in := newInspector(LoadStores(rows), h)
+	switch q.GetSettled() {
+	case pb.Inspect_SETTLED_LAYOUTS:
+		in.listSettledLayouts(rows, q, found)
+		return found
+	case pb.Inspect_SETTLED_PACKS:
+		in.listSettledPacks(rows, q, found)
+		return found
+	}
 	if len(q.GetFrom()) == 0 {
 		in.countNeeds(rows, q.GetFaulty(), found)
 	}
@@ -184,13 +194,16 @@ func (in *inspector) repairNeed(pack *blockpb.Pack, missing, leaving []uint32) *
 		return nil
 	case count > parity:
 		return &pb.Need{Shards: missing, Lost: true}
+	case countShards(pack, in.excused) == count:
+		// An operator has said that they will be back. Should the pack lose anything else, all of them are rebuilt.
 	case count > 1 || parity == 1 || first.Faulty || !in.awaited(first):
 		need := &pb.Need{Shards: append(missing, leaving...), Rank: parity - count}
 		if countShards(pack, in.inOutage) == count {
 			need.Rank += RankOutage
 		}
 		return need
-	case len(leaving) > 0:
+	}
+	if len(leaving) > 0 {
 		return &pb.Need{Shards: leaving, Rank: RankDrain}
 	}
 	return nil
@@ -200,6 +213,11 @@ func (in *inspector) repairNeed(pack *blockpb.Pack, missing, leaving []uint32) *
 func (in *inspector) awaited(shard *blockpb.Shard) bool {
 	store := in.ByNode[shard.Node]
 	return store.Down && !store.DeclaredDead && !in.gone(shard)
+}
+
+// excused reports whether a shard is missing only because its node is down for maintenance.
+func (in *inspector) excused(shard *blockpb.Shard) bool {
+	return in.awaited(shard) && !shard.Faulty && in.ByNode[shard.Node].Maintenance
 }
 
 func (in *inspector) inOutage(shard *blockpb.Shard) bool {

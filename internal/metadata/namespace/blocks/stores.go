@@ -127,7 +127,8 @@ func (s *Step) learn(old, store *pb.Store) {
 		store.CrashIndex = s.Index
 	}
 	store.Layouts, store.Used = old.GetLayouts(), old.GetUsed()
-	moved := store.JoinedIndex == s.Index || store.Down != old.Down || store.DeclaredDead != old.DeclaredDead || store.Draining != old.Draining
+	moved := store.JoinedIndex == s.Index || store.Down != old.Down || store.DeclaredDead != old.DeclaredDead || store.Draining != old.Draining ||
+		store.Down && store.Maintenance != old.Maintenance
 	if moved && troubles(h, old, store) {
 		h.TroubleIndex = s.Index
 	}

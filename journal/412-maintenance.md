@@ -1,0 +1,24 @@
+# 412. Maintenance
+
+**Problem.** Every stripe has two shards in each of four zones, so a zone's restart set off repair after `--down-after`: by arithmetic, 20 TB for each hour away. Its replicas were replaced after a minute.
+
+**Choice.** A mark on the node's record, which only puts work off. The node is marked down as usual, so the gate and consensus do not know of it, and no model changed. Four places read it: declaring a node dead, a pack's need, replacing a replica, and placing new shards or replicas.
+A pause of all repair, as Ceph's `noout`, would have been simpler. But a disk that died meanwhile would wait too, and somebody must remember to end it.
+
+- **Admission.** The root does not know packs, so the gateway asks `ok-to-stop` about the nodes together with all that are in maintenance. The root takes the command only if no other node's fate has changed since, and maintenance is a fate. So of two operators one is judged anew. The root checks the majorities itself too.
+- **New packs.** The answer must stay true while the nodes are still up. So a new pack gets no more shards on them than it can lose, and repair gives them none. To give them nothing at all would have put every write off its copyset for the whole time.
+- **The end.** Meta nodes time it on their monotonic clocks. But a rolling restart restarts those too, so one that did not see it begin also goes by the time of day. That can only end it sooner.
+- **`--end`** waits up to 5 s for down marks to clear. `/readyz` can answer a moment before that, and a zone's repair would begin in between.
+- **A refusal** was first `unavailable`, which the client retries. Each took 15 s, and ran the check again and again. It is now a `conflict`, as a drain's is.
+
+| with | what happens |
+| --- | --- |
+| a large commit whose pack is short | Upkeep mends that pack at once, as before. |
+| a repeated or late request | It names the epoch that it saw, and the record has that of its last change. |
+| a name that is used again, a new disk | The new incarnation is in no maintenance. |
+| backups and notaries | A keeper or a notary that is down is replaced as usual, since snapshots and commits wait for those. So a keeper's restart can cost a new base of the backup. |
+| limited access keys | It is for operators alone. |
+| a mixed cluster | It is refused below level 3, so the upgrade from 120cca21 cannot use it. |
+| expiry, quotas, mirrors, a full disk | Nothing. |
+
+**Limit.** `ok-to-stop` reads the packs that have no margin. In four zones that is a quarter of the stripes, for any one zone.

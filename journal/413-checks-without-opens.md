@@ -1,0 +1,27 @@
+# 413. Routine checks that open no shards
+
+**Problem.** `ok-to-stop` opened eight shards for each that a store holds, and every restart of a store or a leader opened all. By arithmetic a rolling restart of 400 machines with hard disks took 7 to 13 days.
+
+## Options
+
+| option | why, or why not |
+| --- | --- |
+| Open a sample | Tried before, and it [called spoiled shards sound](bug-inventory-samples.md). |
+| Compare a sum of names in the rows with one in the store | The store also has uploads under way and garbage, so under load the sums never agree. Each row's change would also pay for the sum. |
+| The store checks its index against its folders, and nobody sends names | Quickest. But a shard that the index itself has lost would not be found, which narrows a promise. |
+| **Names as before, answered from the index and a listing** | Chosen. Only the seeks go, which were all of the cost. |
+
+A listing has the names in `large/`, as hashes, and each segment's length. A shard that it lacks is opened, since it may only be newer. The asker says how old a listing may be: `ok-to-stop` allows none from before it began,
+and inventory checks allow a minute, so that thousands of namespaces share one. An answer opens 64 shards at most, and says how many names are left over.
+
+## The verified point
+
+A crash can leave a shard that has its name and its length, and is zeros. So the store keeps the first segment that a crash would put in doubt. It moves up at each clean start, and with each whole pass of scrubbing.
+After a crash the store opens each shard from there on, once, in a third of its time. Until it has, a question about such a shard opens it too. A clean stop before that is done ends no doubt.
+The note is not synced: if it is lost or old, more is read. A store without one reads all, which each does once when it reaches level 3.
+
+`TestARoutineQuestionOpensNoShardAlsoAfterACleanRestart` counts 0 reads for 384 shards, where there was one for each.
+
+**What is given up.** A shard that is zeroed or cut inside its own file, with no crash, used to be found by the next restart or `ok-to-stop`. It is now found by scrubbing, a read or the full audit. Packs without a margin are still read to their ends.
+
+It meets no other feature, since the answers are the same but for that. Below level 3 nothing changes.
