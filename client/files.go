@@ -105,6 +105,8 @@ type Page struct {
 	Files []File
 	// At is the version of the namespace that was read.
 	At uint64
+	// Folder is set if the ref is a snapshot of only that folder. It says nothing of other paths, and version At may have expired.
+	Folder string
 	// Next is empty on the last page. It names the namespace too, so that a listing never goes on in another of the same name.
 	Next []byte
 }
@@ -131,7 +133,7 @@ func (c *Client) List(ctx context.Context, prefix Address, options ListOptions) 
 	if err := c.query(ctx, c.near(prefix.Namespace), "List", in, &out); err != nil {
 		return Page{}, err
 	}
-	page := Page{Files: make([]File, len(out.Files)), At: out.At}
+	page := Page{Files: make([]File, len(out.Files)), At: out.At, Folder: out.Folder}
 	if len(out.Next) > 0 {
 		page.Next = append([]byte(same.named(prefix.Namespace)+nextSeparator), out.Next...)
 	}

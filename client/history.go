@@ -28,6 +28,11 @@ type LogEntry struct {
 	Action string `json:"action,omitempty"`
 	// Expired says, in a file's log, that the version which wrote it is gone, and only its time is still known.
 	Expired bool `json:"expired,omitempty"`
+	// KeptIn is, beside Expired, a version that thinning keeps, and that has the file.
+	KeptIn uint64 `json:"kept_in,omitempty"`
+	// Thinned says that the commits between this version and the kept one before it are gone. A folder may have changed in any of
+	// those, and a file that is "deleted" may have been in any.
+	Thinned bool `json:"thinned,omitempty"`
 }
 
 // LogOptions shape a log.
@@ -91,7 +96,7 @@ func (c *Client) log(ctx context.Context, of Address, options LogOptions) iter.S
 func decodeEntry(e *varvepb.LogEntry) LogEntry {
 	return LogEntry{
 		Version: e.GetVersion(), Time: decodeTime(e.GetUnixMs()), Author: e.GetAuthor(), Committer: e.GetCommitter(), Message: e.GetMessage(),
-		Changes: e.GetChanges(), Action: e.GetAction(), Expired: e.GetExpired(),
+		Changes: e.GetChanges(), Action: e.GetAction(), Expired: e.GetExpired(), KeptIn: e.GetKeptIn(), Thinned: e.GetThinned(),
 	}
 }
 

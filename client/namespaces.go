@@ -5,6 +5,7 @@ import (
 	"context"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/names"
@@ -27,8 +28,12 @@ type Settings struct {
 	// BlockSize is in bytes, and is fixed at creation.
 	BlockSize uint32 `json:"block_size"`
 	// A version is kept while either limit covers it. With both 0, nothing expires.
-	KeepVersions   *uint64        `json:"keep_versions"`
-	KeepFor        *time.Duration `json:"keep_for_ns"`
+	KeepVersions *uint64        `json:"keep_versions"`
+	KeepFor      *time.Duration `json:"keep_for_ns"`
+	// Of the versions that those let go, the last of each hour (UTC) is kept for KeepHourly, and the last of each day for KeepDaily.
+	// They need one of those limits. In a namespace's description they are nil if they have never been set.
+	KeepHourly     *time.Duration `json:"keep_hourly_ns,omitempty"`
+	KeepDaily      *time.Duration `json:"keep_daily_ns,omitempty"`
 	MaxStagedBytes uint64         `json:"max_staged_bytes"`
 	// KeepKeysFor is how long an idempotency key is remembered. 0 means for ever.
 	KeepKeysFor *time.Duration `json:"keep_keys_for_ns"`
@@ -46,6 +51,8 @@ type Namespace struct {
 	Head uint64 `json:"head"`
 	// Every version from Oldest to Head is retained.
 	Oldest uint64 `json:"oldest"`
+	// ThinnedVersions are kept before those, as the last of their hour or day.
+	ThinnedVersions uint64 `json:"thinned_versions"`
 	// Recoveries have left gaps among those. They are oldest first.
 	Recoveries []Recovery `json:"recoveries,omitempty"`
 	// Mirror is set while it is being filled from another cluster, and takes no writes.
@@ -174,7 +181,7 @@ func (c *Client) UpdateNamespace(ctx context.Context, name string, settings Sett
 	return c.UpdateNamespaceIf(ctx, name, settings, nil)
 }
 
-// UpdateNamespaceIf is UpdateNamespace, but is a Conflict unless KeepVersions and KeepFor are still those of `seen`, if that is given.
+// UpdateNamespaceIf is UpdateNamespace, but is a Conflict unless the limits on versions are still those of `seen`, if that is given.
 func (c *Client) UpdateNamespaceIf(ctx context.Context, name string, settings Settings, seen *Settings) (Namespace, error) {
 	if err := names.CheckNamespace(name); err != nil {
 		return Namespace{}, err
@@ -182,7 +189,7 @@ func (c *Client) UpdateNamespaceIf(ctx context.Context, name string, settings Se
 	encoded, err := settings.encode()
 	var retention *varvepb.Settings
 	if err == nil && seen != nil {
-		retention, err = Settings{KeepVersions: seen.KeepVersions, KeepFor: seen.KeepFor}.encode()
+		retention, err = Settings{KeepVersions: seen.KeepVersions, KeepFor: seen.KeepFor, KeepHourly: seen.KeepHourly, KeepDaily: seen.KeepDaily}.encode()
 	}
 	if err != nil {
 		return Namespace{}, err
@@ -273,19 +280,23 @@ func (s Settings) encode() (*varvepb.Settings, error) {
 	if s.BlockSize != 0 {
 		out.BlockSize = &s.BlockSize
 	}
-	if s.KeepFor != nil && *s.KeepFor < 0 || s.KeepKeysFor != nil && *s.KeepKeysFor < 0 {
+	isNegative := func(d *time.Duration) bool { return d != nil && *d < 0 }
+	if slices.ContainsFunc([]*time.Duration{s.KeepFor, s.KeepHourly, s.KeepDaily, s.KeepKeysFor}, isNegative) {
 		return nil, invalid("nothing can be kept for a negative time")
 	}
-	if s.KeepFor != nil {
-		out.KeepForMs = new(encodeMs(*s.KeepFor))
-	}
-	if s.KeepKeysFor != nil {
-		out.KeepKeysForMs = new(encodeMs(*s.KeepKeysFor))
-	}
+	out.KeepForMs, out.KeepKeysForMs = ifSet(s.KeepFor, encodeMs), ifSet(s.KeepKeysFor, encodeMs)
+	out.KeepHourlyMs, out.KeepDailyMs = ifSet(s.KeepHourly, encodeMs), ifSet(s.KeepDaily, encodeMs)
 	if s.MaxStagedBytes != 0 {
 		out.MaxStagedBytes = &s.MaxStagedBytes
 	}
 	return out, nil
+}
+
+func ifSet[From, To any](value *From, convert func(From) To) *To {
+	if value == nil {
+		return nil
+	}
+	return new(convert(*value))
 }
 
 // encodeMs rounds up, since 0 has a meaning of its own.
@@ -306,7 +317,8 @@ func decodeNamespace(ns *varvepb.Namespace) Namespace {
 	return Namespace{
 		Limited: ns.Limited, Name: ns.Name, ID: ns.Id, Head: ns.Head, Leader: ns.Leader, Replicas: orEmpty(ns.Replicas), Recoveries: recoveriesOf(ns.Recoveries...),
 		StagedBytes: ns.StagedBytes, UncappedBytes: ns.UncappedBytes, Files: ns.Files, Bytes: ns.Bytes, Notes: orEmpty(ns.Notes),
-		Oldest: ns.Oldest, HistoricalBytes: ns.HistoricalBytes, StoredBytes: ns.StoredBytes, ReclaimableBytes: ns.ReclaimableBytes,
+		ThinnedVersions: ns.ThinnedVersions,
+		Oldest:          ns.Oldest, HistoricalBytes: ns.HistoricalBytes, StoredBytes: ns.StoredBytes, ReclaimableBytes: ns.ReclaimableBytes,
 		RawBytes: ns.RawBytes, Snapshots: ns.Snapshots, Transactions: ns.Transactions, Branches: ns.Branches, Public: ns.Public, Mirror: decodeMirror(ns.Mirror),
 		Settings: Settings{
 			Protection:     s.GetProtection(),
@@ -315,6 +327,8 @@ func decodeNamespace(ns *varvepb.Namespace) Namespace {
 			BlockSize:      s.GetBlockSize(),
 			KeepVersions:   new(s.GetKeepVersions()),
 			KeepFor:        new(decodeMs(s.GetKeepForMs())),
+			KeepHourly:     ifSet(s.KeepHourlyMs, decodeMs),
+			KeepDaily:      ifSet(s.KeepDailyMs, decodeMs),
 			KeepKeysFor:    new(decodeMs(s.GetKeepKeysForMs())),
 			MaxStagedBytes: s.GetMaxStagedBytes(),
 			QuotaBytes:     new(s.GetQuotaBytes()),

@@ -10,8 +10,10 @@ import (
 
 // Snapshot is a name that means one version for ever.
 type Snapshot struct {
-	Name    string    `json:"name"`
-	Version uint64    `json:"version"`
+	Name    string `json:"name"`
+	Version uint64 `json:"version"`
+	// Folder is set if it has only that folder of the version.
+	Folder  string    `json:"folder,omitempty"`
 	Created time.Time `json:"created,omitzero"`
 	// Committed is when its version was made.
 	Committed time.Time `json:"committed,omitzero"`
@@ -20,7 +22,14 @@ type Snapshot struct {
 // CreateSnapshot names the version that ref picks; an empty ref picks the newest. A name never means another version, but to ask
 // for the same one again succeeds, as a replay.
 func (c *Client) CreateSnapshot(ctx context.Context, namespace, ref, name string) (Outcome, error) {
-	if err := (Address{Namespace: namespace, Ref: ref}).check(names.CheckPrefix); err != nil {
+	return c.CreateFolderSnapshot(ctx, Address{Namespace: namespace, Ref: ref}, name)
+}
+
+// CreateFolderSnapshot is CreateSnapshot for only the folder at an address, which must have a file. The snapshot keeps nothing
+// outside that, and nothing else reads through it. Its version expires as usual. An empty path is the whole namespace.
+func (c *Client) CreateFolderSnapshot(ctx context.Context, folder Address, name string) (Outcome, error) {
+	namespace := folder.Namespace
+	if err := folder.check(names.CheckFolder); err != nil {
 		return Outcome{}, err
 	}
 	if err := names.CheckSnapshot(namespace, name); err != nil {
@@ -28,7 +37,8 @@ func (c *Client) CreateSnapshot(ctx context.Context, namespace, ref, name string
 	}
 	w := write{client: c, namespace: namespace, advice: "it is safe to repeat: the same name for the same version succeeds"}
 	w.send = func(gateway route, id *varvepb.RequestId, out *varvepb.Outcome) *failure {
-		return c.call(ctx, gateway, "CreateSnapshot", &varvepb.CreateSnapshotRequest{Namespace: namespace, Ref: ref, Name: name, RequestId: id}, out)
+		in := &varvepb.CreateSnapshotRequest{Namespace: namespace, Ref: folder.Ref, Folder: folder.Path, Name: name, RequestId: id}
+		return c.call(ctx, gateway, "CreateSnapshot", in, out)
 	}
 	return w.run(ctx)
 }
@@ -61,7 +71,7 @@ func (c *Client) ListSnapshots(ctx context.Context, namespace string) ([]Snapsho
 		}
 		for _, s := range out.Snapshots {
 			snapshots = append(snapshots, Snapshot{
-				Name: s.Name, Version: s.Version, Created: decodeTime(s.CreatedUnixMs), Committed: decodeTime(s.CommittedUnixMs),
+				Name: s.Name, Version: s.Version, Folder: s.Folder, Created: decodeTime(s.CreatedUnixMs), Committed: decodeTime(s.CommittedUnixMs),
 			})
 		}
 		if in.From = out.Next; in.From == "" {

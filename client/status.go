@@ -41,6 +41,11 @@ type Status struct {
 	RequestsPerSecond float64            `json:"requests_per_second"`
 	Hot               []HotNamespace     `json:"hot"`
 	RefusalsPerSecond map[string]float64 `json:"refusals_per_second"`
+	// These say when the first meta node, and the stores, will be full at the present rate. Each is nil while they do not grow.
+	MetaForecast  *Forecast `json:"meta_forecast"`
+	StoreForecast *Forecast `json:"store_forecast"`
+	// Growing has the few namespaces that grow most.
+	Growing []Growth `json:"growing"`
 	// OpenTransactions has the few namespaces in which the most pile up.
 	OpenTransactions []OpenTransactions `json:"open_transactions"`
 	// Half of the writes that succeeded took at most WriteP50Ms, and 99 in 100 at most WriteP99Ms.
@@ -108,6 +113,27 @@ type Backlog struct {
 	WithoutBackup uint32 `json:"without_backup"`
 }
 
+// Forecast is of one meta node, or of all the stores.
+type Forecast struct {
+	Node        string `json:"node,omitempty"`
+	BytesPerDay uint64 `json:"bytes_per_day"`
+	SecondsLeft uint64 `json:"seconds_left"`
+}
+
+func decodeForecast(f *varvepb.Forecast) *Forecast {
+	if f == nil {
+		return nil
+	}
+	return &Forecast{f.Node, f.BytesPerDay, f.SecondsLeft}
+}
+
+// Growth is that of a namespace's rows on each replica, and of its shards on all the stores.
+type Growth struct {
+	Namespace        string `json:"namespace"`
+	MetaBytesPerDay  uint64 `json:"meta_bytes_per_day"`
+	StoreBytesPerDay uint64 `json:"store_bytes_per_day"`
+}
+
 // OpenTransactions are those of the access key that holds the most of a namespace's places, or of its staging room.
 type OpenTransactions struct {
 	Namespace   string `json:"namespace"`
@@ -158,10 +184,12 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 		},
 		Builds: map[string]uint32{}, RefusalsPerSecond: map[string]float64{},
 
-		Nodes:    convertAll(out.Nodes, nodeOf),
-		Problems: convertAll(out.Problems, func(p *varvepb.Problem) Problem { return Problem{p.Code, p.Severity, p.Message, p.Remedy} }),
-		Zones:    convertAll(out.Zones, func(z *varvepb.Zone) Zone { return Zone{z.Name, int(z.Nodes), int(z.Up)} }),
-		Hot:      convertAll(out.Hot, func(h *varvepb.HotNamespace) HotNamespace { return HotNamespace{h.Name, h.RequestsPerSecond} }),
+		Nodes:        convertAll(out.Nodes, nodeOf),
+		Problems:     convertAll(out.Problems, func(p *varvepb.Problem) Problem { return Problem{p.Code, p.Severity, p.Message, p.Remedy} }),
+		Zones:        convertAll(out.Zones, func(z *varvepb.Zone) Zone { return Zone{z.Name, int(z.Nodes), int(z.Up)} }),
+		Hot:          convertAll(out.Hot, func(h *varvepb.HotNamespace) HotNamespace { return HotNamespace{h.Name, h.RequestsPerSecond} }),
+		MetaForecast: decodeForecast(out.MetaForecast), StoreForecast: decodeForecast(out.StoreForecast),
+		Growing: convertAll(out.Growing, func(g *varvepb.Growth) Growth { return Growth{g.Namespace, g.MetaBytesPerDay, g.StoreBytesPerDay} }),
 		OpenTransactions: convertAll(out.OpenTransactions, func(o *varvepb.OpenTransactions) OpenTransactions {
 			return OpenTransactions{o.Namespace, o.AccessKey, int(o.Count), o.StagedBytes}
 		}),

@@ -43,7 +43,7 @@ groups:
           summary: More than one attempt to write in twenty fails
 
       - alert: VarveHealthWarning
-        expr: max by (code) (varve_cluster_problem{code!~"WRITES_REFUSED|NODE_DRAINING|NODE_MAINTENANCE|PROTECTION_RISING"}) == 1
+        expr: max by (code) (varve_cluster_problem{code!~"WRITES_REFUSED|NODE_DRAINING|NODE_MAINTENANCE|PROTECTION_RISING|META_FILLING|STORES_FILLING"}) == 1
         for: 30m
         labels: {severity: ticket}
         annotations:
@@ -60,6 +60,12 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: Less than 15% is free, and repair needs room too
+      - alert: VarveFullWithinAWeek
+        expr: max by (code) (varve_cluster_problem{code=~"META_FILLING|STORES_FILLING"}) > 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.code }}: at the present rate the disks are full within a week; `varve status` names what grows most"
       - alert: VarveUpkeepBehind
         expr: varve_upkeep_overdue_seconds > 3600
         for: 15m

@@ -31,3 +31,20 @@ tests:
         exp_samples:
           - {labels: 'ALERTS{alertname="VarveHealthUnknown", alertstate="firing", severity="page"}', value: 1}
           - {labels: 'ALERTS{alertname="VarveWritesFailing", alertstate="firing", severity="page"}', value: 1}
+
+  - name: growth that fills the stores within a week
+    interval: 1m
+    input_series:
+      - series: varve_cluster_problem{code="STORES_FILLING"}
+        values: 0x10 1x60
+    alert_rule_test:
+      - alertname: VarveFullWithinAWeek
+        eval_time: 30m
+      - alertname: VarveFullWithinAWeek
+        eval_time: 45m
+        exp_alerts:
+          - exp_labels: {code: STORES_FILLING, severity: ticket}
+            exp_annotations:
+              summary: "STORES_FILLING: at the present rate the disks are full within a week; `varve status` names what grows most"
+      - alertname: VarveHealthWarning
+        eval_time: 45m

@@ -25,6 +25,9 @@ This index has the main decisions that stand. The other entries are refinements,
 | The stores read every byte that a commit names. | [copy-names-rot](bug-copy-names-rot.md) |
 | A conflict leaves its transaction open, and a branch is a transaction with a name. | [84](84-conflicts-and-branches.md), [103](103-a-later-branch-needs-its-id.md) |
 | A Zarr chunk conflicts with a change of its array's metadata. | [114](114-chunks-rest-on-their-metadata.md) |
+| A namespace has places for an hour of abandoned transactions, and no query goes through them. | [390](390-an-hour-of-abandoned-transactions.md) |
+| Thinning is pins that expiry makes, and a folder's snapshot is a pin that keeps no version. | [391](391-thinning.md), [392](392-a-snapshot-of-one-folder.md) |
+| What holds the room is found by a scan, and only lasting growth is a forecast. | [393](393-seeing-it-coming.md) |
 | A freed name rests, and no version number is given twice. | [102](102-freed-names-rest.md) |
 | A repeated job is replayed while its base is kept, and is refused after that. | [338](338-a-late-repeat-is-refused-at-its-beginning.md) |
 

@@ -1,9 +1,11 @@
 # Abandoned transactions stop the hot job
 
-Open. Found by: an independent tester (a model), under load and faults.
+Fixed at level 3. Found by: an independent tester (a model), under load and faults.
 
-**How it shows.** `workloads/hot.json` abandons 52 transactions a second. After about four minutes its access key can begin no more, and stays `overloaded` for the rest of the hour. Every published run had `--txn-ttl 10s`, which hid that.
+**How it showed.** `workloads/hot.json` abandons 52 transactions a second. After about four minutes its access key could begin no more, and stayed `overloaded` for the rest of the hour, with "try again in 1s". Every published run had `--txn-ttl 10s`, which hid that.
 
-**Cause.** An abandoned transaction keeps its place for its whole time to live, an hour by default, and one access key has about 12,500 places.
+**Cause.** An abandoned transaction keeps its place for its whole time to live, an hour by default, and one access key had about 12,500 places.
 
-**Test.** `TestAJobThatAbandonsTransactionsCanGoOnBeginningThem` is expected to fail.
+**Fix and cost.** See [390](390-an-hour-of-abandoned-transactions.md).
+
+**Test.** `TestAJobThatAbandonsTransactionsCanGoOnBeginningThem`, with 190,000 of them.

@@ -61,7 +61,8 @@ func findSnapshot(ctx context.Context, c *client.Client, namespace, name string)
 		return nil, errs.New(errs.NotFound, "%s has no snapshot %.80q", namespace, name)
 	}
 	return &cite.Citation{
-		Address: client.Address{Namespace: namespace, Ref: name}.String(), Namespace: namespace, Snapshot: name,
+		Address: client.Address{Namespace: namespace, Ref: name, Path: snapshots[i].Folder}.String(), Namespace: namespace, Snapshot: name,
+		Folder: snapshots[i].Folder,
 		// Version 0 was never committed.
 		Version: snapshots[i].Version, Date: cmp.Or(snapshots[i].Committed, snapshots[i].Created),
 	}, nil

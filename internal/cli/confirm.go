@@ -56,7 +56,7 @@ func (a *app) confirmRemoval(ctx context.Context, c *client.Client, name string)
 	case ns.Snapshots > 0 || ns.Transactions > 0:
 		// There is no point in asking about what would be refused.
 		return false, errs.New(errs.Conflict, "%s has %s and %s, which must be removed first", name, count(ns.Snapshots, "snapshot"), count(ns.Transactions, "open transaction"))
-	case ns.Files > 0 || ns.HistoricalBytes > 0 || ns.Oldest < ns.Head:
+	case ns.Files > 0 || ns.HistoricalBytes > 0 || ns.Oldest < ns.Head || ns.ThinnedVersions > 0:
 		return true, a.confirm(ctx, fmt.Sprintf("this deletes %s for good: %s (%s), and %s more in older versions",
 			name, count(ns.Files, "file"), formatBytes(ns.Bytes), formatBytes(ns.HistoricalBytes)))
 	}

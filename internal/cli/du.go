@@ -28,11 +28,15 @@ type usageReport struct {
 }
 
 func (a *app) duCommand() *cobra.Command {
-	return a.reading("du ADDRESS", "Add up the files of a folder, and of each folder in it", 1,
+	var history bool
+	command := a.reading("du ADDRESS", "Add up the files of a folder, and of each folder in it", 1,
 		func(ctx context.Context, c *client.Client, args []string) error {
 			address, err := client.ParseAddress(args[0])
 			if err != nil {
 				return err
+			}
+			if history {
+				return a.measureHistory(ctx, c, address)
 			}
 			r, err := measure(ctx, c, address)
 			if err != nil {
@@ -45,6 +49,8 @@ func (a *app) duCommand() *cobra.Command {
 				p.line("%10s\t%s\tin all, at %s", formatBytes(r.Bytes), count(r.Files, "file"), cmp.Or(transactionOf(ctx, c, address), fmt.Sprint("version ", r.Version)))
 			})
 		})
+	command.Flags().BoolVar(&history, "history", false, "add up instead the files that only older versions have, by what keeps them")
+	return command
 }
 
 func measure(ctx context.Context, c *client.Client, address client.Address) (usageReport, error) {

@@ -52,8 +52,13 @@ func describeLog(p page, entries []client.LogEntry) {
 
 func logLine(e client.LogEntry) string {
 	message := printable(e.Message)
-	if e.Expired {
+	switch {
+	case e.KeptIn != 0:
+		message = fmt.Sprintf("(this version has been thinned out; the file is in v%d)", e.KeptIn)
+	case e.Expired:
 		message = "(this version has expired)"
+	case e.Thinned:
+		message = "(thinned) " + message
 	}
 	return fmt.Sprintf("v%d\t%s\t%s\t%s\t%s\t%s", e.Version, formatTime(e.Time), cmp.Or(e.Committer, "-"), cmp.Or(printable(e.Author), "-"),
 		cmp.Or(e.Action, count(e.Changes, "change")), message)

@@ -45,6 +45,8 @@ func addSettingsFlags(command *cobra.Command, s *client.Settings) {
 	flags.Var(optionalFlag("N", &s.KeepVersions, parseNumber), "keep-versions", "keep at least this many versions")
 	flags.Var(optionalFlag("DURATION", &s.KeepFor, parseDuration), "keep-for",
 		"keep each version at least this long (10m if --keep-versions alone turns expiry on); with both limits 0, nothing expires")
+	flags.Var(optionalFlag("DURATION", &s.KeepHourly, parseDuration), "keep-hourly", "beyond those limits, keep the last version of each hour (UTC) this long")
+	flags.Var(optionalFlag("DURATION", &s.KeepDaily, parseDuration), "keep-daily", "beyond those limits, keep the last version of each day (UTC) this long")
 	// Forgetting keys bounds the rows that they take; the saving was not measured. It is off because a retry that comes
 	// after its key is forgotten is applied again (no journal entry weighs this; 10 says what a key compares). Set it where
 	// jobs make keys without end, to well above their latest retry.
@@ -236,6 +238,9 @@ func describeNamespace(p page, ns client.Namespace) {
 		p.line("keeps keys\tfor %v", *keys)
 	}
 	p.line("retained\tversions %d to %d, %s, %s", ns.Oldest, ns.Head, count(ns.Snapshots, "snapshot"), count(ns.Transactions, "open transaction"))
+	if ns.ThinnedVersions > 0 {
+		p.line("\tand %s before those, each the last of its hour or day", count(ns.ThinnedVersions, "version"))
+	}
 	for _, r := range ns.Recoveries {
 		p.line("recovered\tfrom version %d%s, at %s; lost %s", r.LastVersion, formatResumed(r, " as"), r.Time.Format(time.RFC3339), formatLoss(r))
 	}
@@ -269,6 +274,12 @@ func formatRetention(s client.Settings) string {
 	}
 	if s.KeepFor != nil && *s.KeepFor > 0 {
 		limits = append(limits, "every version of the last "+s.KeepFor.String())
+	}
+	if s.Expire() && orZero(s.KeepHourly) > 0 {
+		limits = append(limits, "each hour's last for "+formatDays(*s.KeepHourly))
+	}
+	if s.Expire() && orZero(s.KeepDaily) > 0 {
+		limits = append(limits, "each day's last for "+formatDays(*s.KeepDaily))
 	}
 	return cmp.Or(strings.Join(limits, ", and "), "every version")
 }

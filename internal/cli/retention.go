@@ -29,7 +29,7 @@ func withDefaultKeepFor(asked, old client.Settings) client.Settings {
 // settleRetention completes a change of settings, and has it confirmed if it loses history. It also returns the settings that it
 // went by, if any. Beside others the same change could lose more.
 func (a *app) settleRetention(ctx context.Context, c *client.Client, name string, asked client.Settings) (_ client.Settings, seen *client.Settings, _ error) {
-	leavesRetention := asked.KeepVersions == nil && asked.KeepFor == nil
+	leavesRetention := asked.KeepVersions == nil && asked.KeepFor == nil && asked.KeepHourly == nil && asked.KeepDaily == nil
 	if leavesRetention || a.yes && !givesOnlyACount(asked) {
 		return asked, nil, nil
 	}
@@ -39,7 +39,10 @@ func (a *app) settleRetention(ctx context.Context, c *client.Client, name string
 	}
 	old := ns.Settings
 	asked = withDefaultKeepFor(asked, old)
-	after := client.Settings{KeepVersions: cmp.Or(asked.KeepVersions, old.KeepVersions), KeepFor: cmp.Or(asked.KeepFor, old.KeepFor)}
+	after := client.Settings{
+		KeepVersions: cmp.Or(asked.KeepVersions, old.KeepVersions), KeepFor: cmp.Or(asked.KeepFor, old.KeepFor),
+		KeepHourly: cmp.Or(asked.KeepHourly, old.KeepHourly), KeepDaily: cmp.Or(asked.KeepDaily, old.KeepDaily),
+	}
 	if a.yes || !keepsLess(after, old) {
 		return asked, &old, nil
 	}
@@ -51,5 +54,20 @@ func keepsLess(after, before client.Settings) bool {
 	if !after.Expire() || !before.Expire() {
 		return after.Expire()
 	}
-	return *after.KeepVersions < *before.KeepVersions || *after.KeepFor < *before.KeepFor
+	// An hour's last version is also covered by the time for all, and a day's last by both.
+	hourly := func(s client.Settings) time.Duration { return max(*s.KeepFor, orZero(s.KeepHourly)) }
+	daily := func(s client.Settings) time.Duration { return max(hourly(s), orZero(s.KeepDaily)) }
+	thinsMore := hourly(after) < hourly(before) || daily(after) < daily(before)
+	return *after.KeepVersions < *before.KeepVersions || *after.KeepFor < *before.KeepFor || thinsMore
+}
+
+func orZero(d *time.Duration) time.Duration { return *cmp.Or(d, new(time.Duration)) }
+
+// formatDays writes whole days as they are given.
+func formatDays(d time.Duration) string {
+	const day = 24 * time.Hour
+	if d%day == 0 {
+		return fmt.Sprintf("%dd", d/day)
+	}
+	return d.String()
 }

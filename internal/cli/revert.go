@@ -60,6 +60,9 @@ func (a *app) revert(ctx context.Context, c *client.Client, commit client.Addres
 	if err != nil {
 		return err
 	}
+	if page.Folder != "" {
+		return invalid("%s is a snapshot of one folder, and so names no commit; undo v%d, or roll back to the snapshot", commit.Ref, page.At)
+	}
 	r := reversal{head: head, before: versionBefore(head, page.At), after: head.Pin(page.At)}
 	_, release := hold(ctx, c, r.before)
 	defer release()

@@ -62,6 +62,7 @@ func (a *app) serveCommand() *cobra.Command {
 	flags.DurationVar(&config.QueueDelay, "queue-delay", 0, "the mean delay at which an overloaded namespace's commits are held; that begins once it has stood at four times this (default 30ms)")
 	flags.DurationVar(&config.LeaseLife, "lease-life", 0, "how long a lease lasts without renewal (default 1m)")
 	flags.DurationVar(&config.TransactionLife, "txn-ttl", 0, "how long a transaction may idle, unless it is begun with --ttl (default 1h)")
+	flags.DurationVar(&config.ForecastOver, "forecast-over", 0, "the time whose growth tells when the disks will be full; a warning needs a sixth of it (default 1h)")
 	flags.DurationVar(&config.TrustFor, "trust-for", 0, "how long a node that is cut off goes by the access keys that it knows (default 1h)")
 	flags.DurationVar(&config.TrashFor, "trash-for", 0, "how long an erased shard rests in the trash, unless the space is needed (default 1h)")
 	flags.DurationVar(&config.NameRest, "name-rest", 0, "how long a deleted namespace's name rests, which must be longer than any S3 client retries (default 2h)")

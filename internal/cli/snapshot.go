@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -11,7 +12,7 @@ import (
 
 func (a *app) snapshotCommand() *cobra.Command {
 	return parent("snapshot", "Give versions names that can be cited",
-		a.writing("create varve://NS[@REF] NAME", "Name a version for ever; the name is never used again", 2, a.createSnapshot),
+		a.writing("create varve://NS[@REF][/FOLDER/] NAME", "Name a version, or one folder of it, for ever; the name is never used again", 2, a.createSnapshot),
 		a.reading("ls NS", "List a namespace's snapshots", 1, inNamespace(a.listSnapshots)),
 		a.addYes(a.writing("rm NS NAME", "Delete a snapshot for good; its name stays taken", 2, inNamespace(a.removeSnapshot))),
 		a.citeCommand(), a.publishCommand(), a.unpublishCommand(),
@@ -19,16 +20,19 @@ func (a *app) snapshotCommand() *cobra.Command {
 }
 
 func (a *app) createSnapshot(ctx context.Context, c *client.Client, args []string) error {
-	of, err := parseVersionOf(args[0])
+	of, err := client.ParseAddress(client.Scheme + strings.TrimPrefix(args[0], client.Scheme))
 	if err != nil {
 		return err
 	}
-	outcome, err := c.CreateSnapshot(ctx, of.Namespace, of.Ref, args[1])
+	if !isFolder(of.Path) {
+		return invalid("a snapshot is of a namespace or of a folder; for a folder write %s/", of)
+	}
+	outcome, err := c.CreateFolderSnapshot(ctx, of, args[1])
 	if err != nil {
 		return err
 	}
-	return a.print(client.Snapshot{Name: args[1], Version: outcome.Version}, func(p page) {
-		p.line("%s is version %d", client.Address{Namespace: of.Namespace, Ref: args[1]}, outcome.Version)
+	return a.print(client.Snapshot{Name: args[1], Version: outcome.Version, Folder: of.Path}, func(p page) {
+		p.line("%s is version %d%s", client.Address{Namespace: of.Namespace, Ref: args[1]}, outcome.Version, prefixed(", only ", printable(of.Path)))
 	})
 }
 
@@ -40,7 +44,7 @@ func (a *app) listSnapshots(ctx context.Context, c *client.Client, args []string
 	return a.print(snapshots, func(p page) {
 		p.line("NAME\tVERSION\tCREATED")
 		for _, s := range snapshots {
-			p.line("%s\t%d\t%s", s.Name, s.Version, formatTime(s.Created))
+			p.line("%s\t%d\t%s%s", s.Name, s.Version, formatTime(s.Created), prefixed("\tonly ", printable(s.Folder)))
 		}
 	})
 }

@@ -53,6 +53,7 @@ func drawStatus(status client.Status, width int) string {
 	s.line("root", "%s, led by %s", strings.Join(status.RootReplicas, " "), cmp.Or(status.RootLeader, "nobody"))
 	s.line("data", "%s stored, %s raw, %s free; %s", formatBytes(status.StoredBytes), formatBytes(status.RawBytes), formatBytes(status.FreeBytes),
 		count(status.Namespaces, "namespace"))
+	drawGrowth(s, status)
 	s.line("repair", "%s degraded, %d lost; %s", count(status.PacksDegraded, "pack"), status.PacksLost, describeRepair(status.Repair))
 	if b := status.Balance; b.BytesToMove > 0 {
 		s.line("balance", "stores are %.0f%% to %.0f%% full; %s to move", 100*b.LeastFull, 100*b.MostFull, formatBytes(b.BytesToMove))
@@ -80,6 +81,30 @@ func drawStatus(status client.Status, width int) string {
 		s.line("", "-> %s", problem.Remedy)
 	}
 	return s.String()
+}
+
+// drawGrowth draws nothing for a cluster that does not grow.
+func drawGrowth(s *screen, status client.Status) {
+	const daySeconds = 24 * 3600
+	var parts []string
+	for _, f := range []*client.Forecast{status.StoreForecast, status.MetaForecast} {
+		if f == nil {
+			continue
+		}
+		left := roughly(f.SecondsLeft)
+		if f.SecondsLeft >= 2*daySeconds {
+			left = count(f.SecondsLeft/daySeconds, "day")
+		}
+		parts = append(parts, fmt.Sprintf("%s %s a day, full in %s", cmp.Or(prefixed("rows on ", f.Node), "stores"), formatBytes(f.BytesPerDay), left))
+	}
+	if len(status.Growing) > 0 {
+		parts = append(parts, "most, as shards + rows: "+listed(status.Growing, func(g client.Growth) string {
+			return fmt.Sprintf("%s %s + %s", g.Namespace, formatBytes(g.StoreBytesPerDay), formatBytes(g.MetaBytesPerDay))
+		}))
+	}
+	if len(parts) > 0 {
+		s.line("growth", "%s", strings.Join(parts, "; "))
+	}
 }
 
 func describeMargin(whole, part string, m *client.Margin) string {

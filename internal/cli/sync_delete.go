@@ -57,8 +57,8 @@ func placesOf(files []*seenFile) places {
 	return p
 }
 
-// findUnwanted follows no link, and leaves what is not selected.
-func (s *syncer) findUnwanted(ctx context.Context, root *os.Root, files []*seenFile) (*unwanted, error) {
+// findUnwanted follows no link, and leaves what is not selected, or not under a folder, which may be "".
+func (s *syncer) findUnwanted(ctx context.Context, root *os.Root, folder string, files []*seenFile) (*unwanted, error) {
 	u, wanted := &unwanted{root: root}, placesOf(files)
 	// blocking is the folder at a file's place that the walk is in, while it has shown nothing to keep. Its files follow the first `before`.
 	blocking, before := "", 0
@@ -90,7 +90,7 @@ func (s *syncer) findUnwanted(ctx context.Context, root *os.Root, files []*seenF
 				blocking, before = within, len(u.files)
 			}
 		case isPartial(entry.Name()):
-		case wanted.files[within] || !s.takes(within):
+		case wanted.files[within] || !s.takes(within) || !strings.HasPrefix(within, folder):
 			blocking = ""
 		default:
 			info, err := entry.Info()

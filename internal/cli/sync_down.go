@@ -71,7 +71,12 @@ func (s *syncer) pull(ctx context.Context, f fetcher, from client.Address, dir s
 	if !s.delete {
 		return s.fetchAll(ctx, f, wanted, t)
 	}
-	extra, err := s.findUnwanted(ctx, f.root, wanted)
+	// A folder's snapshot says nothing of what lies beside that folder.
+	within := ""
+	if strings.HasPrefix(t.Folder, from.Path) {
+		within = t.Folder[len(from.Path):]
+	}
+	extra, err := s.findUnwanted(ctx, f.root, within, wanted)
 	if err != nil {
 		return err
 	} else if s.dryRun {

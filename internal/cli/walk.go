@@ -28,6 +28,8 @@ type tally struct {
 	Transaction string `json:"transaction,omitempty"`
 	Files       int    `json:"files"`
 	Bytes       int64  `json:"bytes"`
+	// Folder is set if a snapshot of only that was read.
+	Folder string `json:"folder,omitempty"`
 	// Skipped counts the files that were there already.
 	Skipped int `json:"skipped,omitempty"`
 	// Renamed holds, by its path within the folder, the name of each file that could not be saved under its own.
@@ -113,7 +115,7 @@ func listFolder(ctx context.Context, c *client.Client, folder client.Address, ch
 			}
 			t.Bytes += file.Size
 		}
-		t.Version, t.Files = page.At, t.Files+len(page.Files)
+		t.Version, t.Folder, t.Files = page.At, page.Folder, t.Files+len(page.Files)
 		bar.total.Store(t.Bytes)
 		for i, file := range page.Files {
 			if ctx.Err() != nil {

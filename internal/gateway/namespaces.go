@@ -39,6 +39,11 @@ func (g *Gateway) CreateNamespace(ctx context.Context, r *varvepb.CreateNamespac
 	if err := route.Permitted(ctx); err != nil {
 		return nil, err
 	}
+	if namespace.NamesThinning(r.Settings) {
+		if err := g.Namespaces.CheckLevel(level.Three, "thinning"); err != nil {
+			return nil, err
+		}
+	}
 	stores := 0
 	for _, count := range cluster.MachinesByZone(g.maps.Map().Nodes(), hasStore) {
 		stores += count

@@ -35,7 +35,7 @@ func layers() [][]string {
 		{"internal/gateway/upload", "internal/gateway/bind"},
 		{"internal/gateway/admit"},
 		{"internal/fleet/rollback", "internal/upkeep/confirm"},
-		{"internal/storage/packs", "internal/storage/leases", "internal/fleet/limp", "internal/fleet/membership", "internal/fleet/replicas", "internal/upkeep/audit"},
+		{"internal/storage/packs", "internal/storage/leases", "internal/fleet/forecast", "internal/fleet/limp", "internal/fleet/membership", "internal/fleet/replicas", "internal/upkeep/audit"},
 		{"internal/metadata/host"},
 		{"internal/backup"},
 		{"internal/metadata/route"},

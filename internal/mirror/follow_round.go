@@ -212,7 +212,8 @@ func (j *job) checkSkip(source, mirror *pb.Namespace) error {
 	keepsAll := ours.GetKeepVersions() == 0 && ours.GetKeepForMs() == 0
 	sourceKeepsAll := theirs.GetKeepVersions() == 0 && theirs.GetKeepForMs() == 0
 	keepsNoMore := sourceKeepsAll || ours.GetKeepVersions() <= max(1, theirs.GetKeepVersions()) && ours.GetKeepForMs() <= theirs.GetKeepForMs()
-	if !keepsAll && keepsNoMore {
+	thinsAsMuch := sourceKeepsAll || ours.GetKeepHourlyMs() <= theirs.GetKeepHourlyMs() && ours.GetKeepDailyMs() <= theirs.GetKeepDailyMs()
+	if !keepsAll && keepsNoMore && thinsAsMuch {
 		return nil
 	}
 	return halt{errs.New(errs.Conflict, "the source's versions after %[1]d expired before they were brought, and to go on past them, the mirror would have to let go of "+

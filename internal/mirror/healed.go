@@ -13,7 +13,13 @@ import (
 // here are away, perhaps for good. The source may be given up once the mirror is finished.
 func (j *job) bringHealed(ctx context.Context, source *pb.Namespace, named *named) error {
 	defer j.endHealing(ctx)
-	kept, byBranch := named.between(0, source.Oldest), map[string][]*pb.FeedVersion{}
+	thinned, err := j.source.listKept(ctx, source)
+	if err != nil {
+		return err
+	}
+	holders := *named
+	holders.kept = thinned
+	kept, byBranch := holders.between(0, source.Oldest), map[string][]*pb.FeedVersion{}
 	for file, err := range j.mirror.ListLost(j.mirror.bind(ctx), j.Name) {
 		if err != nil {
 			return err

@@ -16,6 +16,8 @@ const snapshotsAtOnce = 100
 type named struct {
 	snapshots []*pb.Snapshot
 	branches  []*pb.Transaction
+	// kept are the versions that thinning keeps, in order. Only a skip looks for them.
+	kept []*pb.Kept
 }
 
 // listNamed includes the snapshots that have been removed.
@@ -34,13 +36,17 @@ func (n *named) between(after, before uint64) (versions []uint64) {
 	for _, branch := range n.branches {
 		versions = append(versions, branch.Base)
 	}
+	for _, kept := range n.kept {
+		versions = append(versions, kept.Version)
+	}
 	slices.Sort(versions)
 	return slices.DeleteFunc(slices.Compact(versions), func(v uint64) bool { return v <= after || v >= before })
 }
 
+// versionsOf leaves out those of which only a folder is kept.
 func versionsOf(snapshots []*pb.Snapshot) (versions []uint64) {
 	for _, snapshot := range snapshots {
-		if !snapshot.Removed {
+		if !snapshot.Removed && snapshot.Folder == "" {
 			versions = append(versions, snapshot.Version)
 		}
 	}
@@ -52,6 +58,7 @@ func versionsOf(snapshots []*pb.Snapshot) (versions []uint64) {
 func (n *named) take(upTo uint64) (taken named) {
 	taken.snapshots, n.snapshots = partition(n.snapshots, func(s *pb.Snapshot) bool { return s.Version <= upTo })
 	taken.branches, n.branches = partition(n.branches, func(b *pb.Transaction) bool { return b.Base <= upTo })
+	taken.kept, n.kept = partition(n.kept, func(k *pb.Kept) bool { return k.Version <= upTo })
 	return taken
 }
 
@@ -100,8 +107,8 @@ func (j *job) bringSnapshots(ctx context.Context, snapshots []*pb.Snapshot, head
 			if some[i].Removed {
 				continue
 			}
-			if err := j.compare(ctx, snapshot.Version); err != nil {
-				return j.explainSkipped(ctx, snapshot.Name, snapshot.Version, err)
+			if err := j.compareSnapshot(ctx, snapshot); err != nil {
+				return err
 			}
 		}
 		slices.SortFunc(some, func(a, b *pb.Snapshot) int { return cmp.Compare(a.Name, b.Name) })

@@ -131,6 +131,12 @@ func (p *pass) skipExpired(ctx context.Context, t *transfer, source *pb.Namespac
 	p.held[0]()
 	p.held = [2]func(){p.held[1], release}
 	named, err := p.source.listNamed(ctx)
+	if err == nil {
+		named.kept, err = p.source.listKept(ctx, source)
+	}
+	if err == nil {
+		err = checkFoldersCanCome(named, t.head, p.oldest)
+	}
 	if err != nil {
 		return err
 	}
@@ -148,6 +154,9 @@ func (p *pass) skipExpired(ctx context.Context, t *transfer, source *pb.Namespac
 
 func (p *pass) keep(ctx context.Context, n named, head uint64) error {
 	if err := p.bringSnapshots(ctx, n.snapshots, head); err != nil {
+		return err
+	}
+	if err := p.bringKept(ctx, n.kept, head); err != nil {
 		return err
 	}
 	present, err := p.mirror.listTransactions(ctx, true)

@@ -76,7 +76,11 @@ func (s *site) checkRetained(ctx context.Context, version uint64) error {
 
 // list visits the pages of a ref's files, with their blocks.
 func (s *site) list(ctx context.Context, ref string, visit func(*pb.ListResponse) error) error {
-	request := &pb.ListRequest{Namespace: s.name, Ref: ref, Recursive: true, Limit: pageFiles, Blocks: true}
+	return s.listUnder(ctx, ref, "", visit)
+}
+
+func (s *site) listUnder(ctx context.Context, ref, folder string, visit func(*pb.ListResponse) error) error {
+	request := &pb.ListRequest{Namespace: s.name, Ref: ref, Prefix: folder, Recursive: true, Limit: pageFiles, Blocks: true}
 	for {
 		page, err := ask[pb.ListResponse](ctx, s, "List", request)
 		if err == nil {
@@ -93,6 +97,11 @@ func (s *site) list(ctx context.Context, ref string, visit func(*pb.ListResponse
 func (s *site) listSnapshots(ctx context.Context) (all []*pb.Snapshot, _ error) {
 	for request := (&pb.ListSnapshotsRequest{Namespace: s.name, Removed: true}); ; {
 		page, err := ask[pb.ListSnapshotsResponse](ctx, s, "ListSnapshots", request)
+		// A gateway of the release before refuses the field, so it is sent only to one that asks for it.
+		if errs.Is(err, errs.Invalid) && !request.WithFolders {
+			request.WithFolders = true
+			continue
+		}
 		if err != nil {
 			return nil, err
 		}

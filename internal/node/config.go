@@ -82,6 +82,8 @@ type Config struct {
 	TrashFor        time.Duration
 	// TrustFor is how long a node that is cut off goes by the access keys that it knows. 0 means an hour.
 	TrustFor time.Duration
+	// ForecastOver is the time whose growth tells when the disks will be full. 0 means an hour.
+	ForecastOver time.Duration
 	// NameRest is that of host.Config.
 	NameRest time.Duration
 	// CompareEvery is how often replicas compare digests, and the log and tables are scrubbed. 0 means 6 hours.
@@ -126,6 +128,7 @@ func (c Config) withDefaults() (Config, error) {
 	c.RecodeAfter, c.ScrubEvery = cmp.Or(c.RecodeAfter, collect.DefaultRecodeAfter), cmp.Or(c.ScrubEvery, collect.DefaultScrubEvery)
 	c.RepairBytesPerSecond = cmp.Or(c.RepairBytesPerSecond, defaultRepairBytesPerSecond)
 	c.TrustFor = cmp.Or(c.TrustFor, time.Hour)
+	c.ForecastOver = cmp.Or(c.ForecastOver, time.Hour)
 	c.HungAfter = cmp.Or(c.HungAfter, defaultHungAfter)
 	c.CompareEvery = cmp.Or(c.CompareEvery, defaultCompareEvery)
 	c.Beat = cmp.Or(c.Beat, commit.DefaultBeat)
@@ -142,6 +145,8 @@ func (c Config) withDefaults() (Config, error) {
 		return c, errs.New(errs.Invalid, "a node's sizes and times cannot be negative")
 	case c.TableMemoryBytes != 0 && c.TableMemoryBytes < leastTableMemoryBytes:
 		return c, errs.New(errs.Invalid, "--table-memory is %d bytes, and must be at least %dKiB; give it a unit, such as MiB", c.TableMemoryBytes, leastTableMemoryBytes>>10)
+	case c.ForecastOver < 10*time.Second:
+		return c, errs.New(errs.Invalid, "--forecast-over must be at least 10s")
 	case c.TrustFor < time.Second:
 		return c, errs.New(errs.Invalid, "a node must trust what it knows for at least a second")
 	case c.DownAfter < minDownAfter:

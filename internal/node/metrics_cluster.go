@@ -55,6 +55,12 @@ func collectStatus(to chan<- prometheus.Metric, s *varvepb.StatusResponse) {
 		mirrorLag = max(mirrorLag, mirror.Seconds)
 	}
 	gauge("mirror_lag_seconds", "How long ago the slowest mirror here last had all that its source had, or 0 if none follows.", float64(mirrorLag), nil)
+	for what, forecast := range map[string]*varvepb.Forecast{"meta": s.MetaForecast, "stores": s.StoreForecast} {
+		if forecast != nil {
+			gauge("seconds_until_full", "When the first meta node, or the stores, will be full at the present rate. It is absent while they do not grow.",
+				float64(forecast.SecondsLeft), prometheus.Labels{"of": what})
+		}
+	}
 	gauge("nodes_up", "Members that are not marked down.", float64(s.NodesUp), nil)
 	gauge("nodes_down", "Members that are marked down.", float64(s.NodesDown), nil)
 	gauge("packs_degraded", "Packs that can be read, and are short of shards.", float64(s.PacksDegraded), nil)

@@ -262,7 +262,7 @@ func (n *node) live(ctx context.Context, front *front) error {
 		running.console = console.New(running.api, running.guard)
 		running.clusterMetrics = newClusterMetrics(fleet)
 	}
-	reporter := newReporter(running)
+	reporter := newReporter(running, n.ForecastOver)
 	storeDead := func() bool { return n.store != nil && n.store.Dead() }
 	admin.Serve(parts.Net, n.server, func() bool { return n.witness.Doubts(n.store) }, storeDead, reporter.report)
 	admin.ServeLevels(parts.Net, n.requireLevel, running.surveyLevels)
@@ -291,6 +291,7 @@ func (n *node) runLoops(ctx context.Context, identity *membershippb.Identity, ru
 	group.Go(func() error { n.discardFormer(ctx, parts.Meta, parts.Maps, parts.Net.Self()); return nil })
 	group.Go(func() error { running.monitor.Run(ctx); return nil })
 	group.Go(func() error { reporter.run(ctx); return nil })
+	group.Go(func() error { reporter.watchGrowth(ctx); return nil })
 	group.Go(func() error { return n.watchDisks(ctx) })
 	group.Go(func() error { return n.followLevel(ctx, parts.Maps) })
 	group.Go(func() error { n.scrubIdentity(ctx); return nil })

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/build"
 	"github.com/tidewater-imaging/varve/internal/base/pulse"
+	"github.com/tidewater-imaging/varve/internal/fleet/forecast"
 	"github.com/tidewater-imaging/varve/internal/upkeep/repair"
 	"github.com/tidewater-imaging/varve/proto/fleetpb"
 )
@@ -18,6 +19,7 @@ const sampleEvery = 5 * time.Second
 type reporter struct {
 	running *running
 	build   string
+	growth  *forecast.Watch
 	// base is the sample before the last.
 	base atomic.Pointer[sample]
 }
@@ -30,8 +32,8 @@ type sample struct {
 	writes   map[uint32]uint64
 }
 
-func newReporter(r *running) *reporter {
-	p := &reporter{running: r, build: build.Version()}
+func newReporter(r *running, forecastOver time.Duration) *reporter {
+	p := &reporter{running: r, build: build.Version(), growth: forecast.NewWatch(forecastOver)}
 	p.base.Store(p.sample())
 	return p
 }
@@ -72,6 +74,7 @@ func (p *reporter) report() *fleetpb.Report {
 		RefusalsPerSecond:       map[string]float64{},
 		WritesPerSecond:         map[uint32]float64{},
 	}
+	p.addGrowth(report)
 	backups := p.running.backupFigures()
 	report.BackupLagSeconds, report.BackupsBehind, report.WithoutBackup = uint64(backups.Lag.Seconds()), backups.Behind, uint32(backups.Without)
 	for reason, count := range now.refusals {

@@ -68,6 +68,9 @@ func (c *checker) checkDiff(call *Call) {
 func (c *checker) checkLog(call *Call) {
 	next := call.Pin
 	for _, entry := range call.Files {
+		if c.Thins && entry.Version < next && c.mayHaveExpired(next, call.End) {
+			next = entry.Version // Behind retention it goes on with the versions that are kept.
+		}
 		if next == 0 || entry != (File{Path: c.authors[next].message(), Version: next}) {
 			c.breach(trueHistory, fmt.Sprintf("a log does not show the commit of version %d", next), call)
 			return
@@ -144,7 +147,7 @@ func (c *checker) checkCollection() {
 	if what := c.leftover(rest, audits[len(audits)-1]); what != "" {
 		c.breach(collected, "at rest, "+what, rest, audits[len(audits)-1])
 	}
-	if needed := c.bytesOf(rest.Usage.Oldest, rest.Version, rest.Usage.Cited); needed != rest.Usage.StoredBytes {
+	if needed := c.bytesAtRest(rest); needed != rest.Usage.StoredBytes {
 		c.breach(collected, fmt.Sprintf("at rest, the versions and snapshots that are left need %d bytes", needed), rest)
 	}
 	if c.expires() && !c.record.Untold {
@@ -158,14 +161,18 @@ func (c *checker) checkCollection() {
 	}
 }
 
-// bytesOf returns the size of the distinct blocks in a range of versions and some more.
-func (c *checker) bytesOf(from, to uint64, versions []uint64) (sum uint64) {
+// bytesAtRest returns the size of the distinct blocks in all that a namespace at rest has said it keeps.
+func (c *checker) bytesAtRest(rest *Call) (sum uint64) {
 	contents, blocks := map[Content]bool{}, map[string]bool{}
 	for version := range uint64(len(c.model)) {
-		if (version < from || version > to) && !slices.Contains(versions, version) {
-			continue
+		var kept tree
+		switch {
+		case version >= rest.Usage.Oldest && version <= rest.Version || slices.Contains(rest.Usage.Cited, version):
+			kept = c.model[version]
+		case slices.Contains(rest.Usage.Parts, version):
+			kept = c.seenAt(partPrefix, version)
 		}
-		for path, file := range c.model[version] {
+		for path, file := range kept {
 			contents[file.content] = contents[file.content] || isSheaf(path)
 		}
 	}
@@ -210,6 +217,8 @@ func (c *checker) countPinnedReads(shows []*Call) {
 		case call.Kind != kindRead || call.Code != CodeOK || call.Final || call.Snapshot == FirstSnapshot:
 		case call.In != 0 && c.transactions[call.In].begin.ReadOnly && c.transactions[call.In].base < oldest:
 			c.count("reads of holds long expired")
+		case folderOf(call.Snapshot) != "" && call.Version < oldest:
+			c.count("reads of folders' snapshots long expired")
 		case call.Snapshot != "" && call.Version < oldest:
 			c.count("reads of snapshots long expired")
 		}

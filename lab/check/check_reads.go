@@ -32,7 +32,7 @@ func (c *checker) checkReads() {
 		if call.Snapshot != "" {
 			asked = c.named[call.Snapshot]
 		}
-		absent := func(at uint64) bool { return call.isOfFile() && !c.model[at].has(call.Path) }
+		absent := func(at uint64) bool { return call.isOfFile() && !c.seenAt(call.Snapshot, at).has(call.Path) }
 		switch {
 		case call.Version > c.Head || asked > c.Head || call.To > c.Head:
 			c.breach(durable, "a version that had been seen is beyond the head at the end", call)
@@ -66,7 +66,7 @@ func (c *checker) checkSuccess(call *Call) {
 	case call.Kind == kindLog:
 		c.checkLog(call)
 	case call.Path != ledgerFolder:
-		c.checkAnswer(call, c.model[call.Version], wholeCommits)
+		c.checkAnswer(call, c.seenAt(call.Snapshot, call.Version), wholeCommits)
 	}
 	if call.isFreshRead() {
 		if call.Kind != kindShow {
@@ -200,16 +200,19 @@ func (c *checker) checkReadBack() {
 		}
 	}
 	need := func(snapshot string, version uint64) {
-		for path, file := range c.model[version] {
+		for path, file := range c.seenAt(snapshot, version) {
 			at := place{snapshot, path, version}
-			if path != signaturePath && (snapshot != "" || file.version == version || version == c.firstKept()) && !read[at] {
+			if path != signaturePath && (snapshot != "" || file.version == version || version == c.firstKept() || c.isKept(version)) && !read[at] {
 				c.breach(durable, "a file was not read back", at)
 			}
 		}
 	}
-	for version := c.firstKept(); version <= c.Head; version++ {
-		need("", version)
+	for version := uint64(1); version <= c.Head; version++ {
+		if version >= c.firstKept() || c.isKept(version) {
+			need("", version)
+		}
 	}
+	c.checkThinned()
 	for name, version := range c.Snapshots {
 		if version > c.Head {
 			c.breach(durable, "snapshot "+name+" names a version beyond the head")

@@ -173,7 +173,7 @@ func (c *checker) checkSnapshot(w *Write, calls attempts) {
 			c.sight(sighting{call: call, start: calls.requestStart(call), end: call.End, version: version})
 		case call.Code == client.Conflict && !exists,
 			call.Code == client.Conflict && w.Of != 0 && w.Of == version && !c.mayBeRemoved(w.Snapshot, call.End),
-			call.Code == client.NotFound && !c.mayHaveExpired(w.Of, call.End):
+			call.Code == client.NotFound && !c.mayHaveExpired(w.Of, call.End) && !c.mayLackFolder(w, call):
 			c.breach(trueErrors, "a snapshot was refused for no true reason", w, calls)
 		}
 	}

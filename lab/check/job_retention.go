@@ -65,6 +65,9 @@ func (j *job) runPins(ctx context.Context, stop <-chan struct{}) {
 			continue
 		}
 		name := fmt.Sprintf("pin-%016x", j.random.Uint64())
+		if j.load.Thins && j.oneIn(2) {
+			name = partPrefix + name
+		}
 		if ack, _ := j.submit(ctx, Write{Snapshot: name, Of: of}); ack != nil {
 			j.readPinned(ctx, stop, Call{Snapshot: name})
 			if !j.oneIn(5) {

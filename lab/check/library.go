@@ -22,7 +22,7 @@ func (d ClientDoor) write(ctx context.Context, namespace string, w *Write, _ *va
 	case w.Remove:
 		err = d.DeleteSnapshot(ctx, namespace, w.Snapshot)
 	case w.Snapshot != "":
-		outcome, err = d.CreateSnapshot(ctx, namespace, versionRef(w.Of), w.Snapshot)
+		outcome, err = d.CreateFolderSnapshot(ctx, client.Address{Namespace: namespace, Ref: versionRef(w.Of), Path: folderOf(w.Snapshot)}, w.Snapshot)
 	case w.TTL != 0:
 		if txn, err = d.Begin(ctx, namespace, client.BeginOptions{TTL: w.sentTTL(), Branch: w.Branch, ReadOnly: w.ReadOnly, Ref: versionRef(w.Of)}); err == nil {
 			outcome.Version, call.Ref = txn.Base, txn.Ref

@@ -27,6 +27,8 @@ type NamespaceLoad struct {
 	Replicas     uint32
 	KeepVersions uint64
 	KeepFor      time.Duration
+	// Thins also keeps the last version of each hour, and has some of its pins keep only one folder. It needs level 3.
+	Thins bool
 	// QuotaBytes, if set, needs a namespace that keeps every version. StagedBytes lowers its cap, which jobs may still go beyond.
 	QuotaBytes, StagedBytes uint64
 	Jobs                    Jobs
@@ -98,7 +100,7 @@ func mixed(plain int, lastingRest, expiringRest time.Duration) Load {
 		{Name: "copied", Protection: "replicated", Rest: lastingRest, Jobs: lasting},
 		{Name: "five", Protection: "auto", Replicas: 5, Rest: lastingRest, Jobs: lasting},
 		{Name: "counted", Protection: "auto", KeepVersions: 12, Rest: expiringRest, Jobs: brief},
-		{Name: "aged", Protection: "erasure", KeepVersions: 2, KeepFor: 700 * time.Millisecond, Rest: expiringRest, Jobs: brief},
+		{Name: "aged", Protection: "erasure", KeepVersions: 2, KeepFor: 700 * time.Millisecond, Thins: true, Rest: expiringRest, Jobs: brief},
 	}}
 }
 

@@ -55,7 +55,8 @@ func (d rawDoor) write(ctx context.Context, namespace string, w *Write, id *varv
 		end := &varvepb.CommitTransactionRequest{Namespace: namespace, Transaction: w.Ref, Options: commit.Options, OnConflict: w.OnConflict}
 		err = d.method(ctx, "CommitTransaction", end, &outcome)
 	case w.Snapshot != "":
-		err = d.method(ctx, "CreateSnapshot", &varvepb.CreateSnapshotRequest{Namespace: namespace, Name: w.Snapshot, Ref: versionRef(w.Of), RequestId: id}, &outcome)
+		create := &varvepb.CreateSnapshotRequest{Namespace: namespace, Name: w.Snapshot, Ref: versionRef(w.Of), Folder: folderOf(w.Snapshot), RequestId: id}
+		err = d.method(ctx, "CreateSnapshot", create, &outcome)
 	case call.Request%2 == 0 && proto.Size(commit) < inlineBytes:
 		err = d.method(ctx, "Commit", commit, &outcome)
 	default:

@@ -77,7 +77,7 @@ func (r *Recorder) awaitExactRest(ctx context.Context, d ClientDoor, deadline ti
 	if c.gather(); r.Unread != "" || rest == nil || time.Now().After(deadline) || !c.replay() {
 		return
 	}
-	if needed := c.bytesOf(rest.Usage.Oldest, rest.Version, rest.Usage.Cited); needed < rest.Usage.StoredBytes {
+	if needed := c.bytesAtRest(rest); needed < rest.Usage.StoredBytes {
 		// A call that fails is in the record.
 		if err := r.awaitCollection(ctx, d, deadline, &needed); errors.Is(err, errOutOfTime) {
 			rest.Usage.AtRest = false
@@ -103,11 +103,17 @@ func (r *Recorder) awaitCollection(ctx context.Context, d ClientDoor, deadline t
 		usage, isClear := show.Usage, r.leftover(show, audit) == "" && (neededBytes == nil || *neededBytes == show.Usage.StoredBytes)
 		if usage.StoredBytes == before.StoredBytes && wasClear && isClear || isLast {
 			snapshots, err := d.ListSnapshots(ctx, r.Name)
+			kept, _, keptErr := r.listKept(ctx, d)
+			usage.Cited = kept
 			for _, snapshot := range snapshots {
-				usage.Cited = append(usage.Cited, snapshot.Version)
+				if snapshot.Folder != "" {
+					usage.Parts = append(usage.Parts, snapshot.Version)
+				} else {
+					usage.Cited = append(usage.Cited, snapshot.Version)
+				}
 			}
 			usage.AtRest = true
-			return err
+			return errors.Join(err, keptErr)
 		}
 		before, wasClear, longest = *usage, isClear, max(longest, time.Since(began))
 	}
@@ -133,7 +139,10 @@ func (r *Recorder) ReadBack(ctx context.Context, doors []ClientDoor) error {
 		return err
 	}
 	r.Head, r.Snapshots = namespace.Head, map[string]uint64{}
-	var places []Call
+	places, err := r.readThinned(ctx, doors[0])
+	if err != nil {
+		return err
+	}
 	for version := r.firstKept(); version <= r.Head; version++ {
 		places = append(places, Call{Final: true, Pin: version})
 	}
@@ -160,7 +169,7 @@ func (r *Recorder) readBackAt(ctx context.Context, d ClientDoor, place Call) err
 	listing := r.List(ctx, d, 0, place)
 	calls := []*Call{listing}
 	for _, file := range listing.Files {
-		if file.Path != signaturePath && (place.Snapshot != "" || file.Version == place.Pin || place.Pin == r.firstKept()) {
+		if file.Path != signaturePath && (place.Snapshot != "" || file.Version == place.Pin || place.Pin == r.firstKept() || r.isKept(place.Pin)) {
 			place.Path, place.Member = file.Path, 0
 			calls = append(calls, r.Read(ctx, d, place), r.Stat(ctx, d, place))
 			for place.Member = sheafFiles - 1; isSheaf(file.Path) && place.Member > 0; place.Member -= sheafStride {

@@ -139,6 +139,9 @@ type History struct {
 	KeepVersions uint64
 	KeepFor      time.Duration
 	QuotaBytes   uint64 `json:",omitempty"`
+	// Thins keeps the last version of each hour too, and Thinned is what came of that.
+	Thins   bool     `json:",omitempty"`
+	Thinned *Thinned `json:",omitempty"`
 	// Writes are indexed by their IDs.
 	Writes []*Write `json:"-"`
 	Calls  []*Call  `json:"-"`
@@ -262,6 +265,8 @@ type Usage struct {
 	// AtRest says that the load had stopped, and that collection had had its time. Then Cited are the snapshots' versions.
 	AtRest bool     `json:",omitempty"`
 	Cited  []uint64 `json:",omitempty"`
+	// Parts are the versions of those that have only one folder. Cited also has those that thinning keeps.
+	Parts []uint64 `json:",omitempty"`
 }
 
 // File is a path as an answer described it.

@@ -136,6 +136,10 @@ func (r *Run) meet(ctx context.Context) (client.Status, error) {
 func (r *Run) create(ctx context.Context, load Load, n NamespaceLoad) error {
 	h := &History{Name: r.config.Prefix + n.Name, Protection: n.Protection, Copies: load.Copies, Stripe: load.Stripe, KeepVersions: n.KeepVersions, KeepFor: n.KeepFor}
 	settings := client.Settings{Protection: h.Protection, Copies: h.Copies, Stripe: h.Stripe, BlockSize: blockSizeBytes, KeepVersions: &h.KeepVersions, KeepFor: &h.KeepFor}
+	h.Thins = n.Thins
+	if h.Thins {
+		settings.KeepHourly = new(thinFor)
+	}
 	if h.QuotaBytes = n.QuotaBytes; n.QuotaBytes != 0 {
 		settings.QuotaBytes = &n.QuotaBytes
 	}

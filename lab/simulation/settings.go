@@ -24,6 +24,8 @@ type settings struct {
 	YieldOneIn  int
 	Node        node.Config
 	Load        check.Load
+	// Delay passes before the cluster starts. The simulated clock begins at 23:00.
+	Delay time.Duration
 }
 
 func oneOf[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
@@ -58,6 +60,9 @@ func drawSettings(seed uint64) settings {
 	if seed%limitedOneIn == 1 {
 		s.addLimits(r)
 	}
+	if seed%thinnedOneIn == 2 && seed < firstDisaster {
+		s.thin(r)
+	}
 	if seed >= firstDisaster {
 		s.fitForDisaster()
 	}
@@ -72,6 +77,17 @@ func (s *settings) makeHeavy() {
 	s.Load.Namespaces = append(s.Load.Namespaces, check.NamespaceLoad{
 		Name: "heavy", Protection: "auto", KeepVersions: 30, Rest: 100 * time.Millisecond, Jobs: check.Jobs{Plain: 1, Sheaves: 1},
 	})
+}
+
+// thinnedOneIn seeds keep the last version of each hour, and take snapshots of one folder.
+const thinnedOneIn = 3
+
+// thin starts the cluster so late that an hour and a day end under its load.
+func (s *settings) thin(r *rand.Rand) {
+	for i, ns := range s.Load.Namespaces {
+		s.Load.Namespaces[i].Thins = ns.KeepVersions > 0
+	}
+	s.Delay = time.Hour - time.Duration(10+r.IntN(20))*time.Second
 }
 
 // addLimits adds a namespace that reaches its quota, and gives the others so small a cap that their larger jobs go beyond it.

@@ -33,18 +33,22 @@ func Run(kernel Kernel, seed uint64, log io.Writer) Result {
 	kernel.Seed(rand.New(rand.NewPCG(seed, 1)).Uint64(), settings.YieldOneIn)
 	done := make(chan Result, 1)
 	kernel.Go(labProcess, func() {
+		if settings.Delay > 0 {
+			time.Sleep(settings.Delay)
+		}
 		s := newSite(kernel, settings, newLog(log))
 		s.log.Info("simulating", "seed", seed, "settings", fmt.Sprintf("%+v", settings))
 		done <- s.run(context.Background(), seed)
 	})
-	return await(done)
+	return await(done, settings.Delay)
 }
 
 // await collects garbage meanwhile. The simulation stands still for that, and cannot tell that it has happened.
-func await(done <-chan Result) Result {
+// The run's time counts from the end of its delay.
+func await(done <-chan Result, delay time.Duration) Result {
 	heap := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}}
 	heapBytes := func() uint64 { metrics.Read(heap); return heap[0].Value.Uint64() }
-	look, limit := time.Tick(lookEvery), time.After(timeLimit)
+	look, limit := time.Tick(lookEvery), time.After(delay+timeLimit)
 	for live := uint64(0); ; {
 		select {
 		case result := <-done:

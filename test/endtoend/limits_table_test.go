@@ -39,6 +39,7 @@ func methodRows() map[string][]row {
 		"CreateSnapshot":    {{`{"namespace": "tiles", "name": "Bad", "folder": "open/"}`, wholeWriters}},
 		"Feed":              {{tiles, wholeReaders}},
 		"FeedKeys":          {{tiles, wholeReaders}},
+		"MeasureHistory":    {{tiles, wholeReaders}},
 		"ListLost":          {{tiles, folderReaders}},
 		"GetNamespace":      {{`{"name": "tiles"}`, partReaders}, {`{"name": "hidden"}`, kinds(outsider)}},
 		"ListNamespaces":    {{`{"describe": true}`, with(partReaders, outsider)}},

@@ -21,7 +21,9 @@ type Citation struct {
 	Address   string `json:"address"`
 	Namespace string `json:"namespace"`
 	Snapshot  string `json:"snapshot"`
-	Version   uint64 `json:"version"`
+	// Folder is set for a snapshot of only that. The address then ends with it.
+	Folder  string `json:"folder,omitempty"`
+	Version uint64 `json:"version"`
 	// Date is when the version was committed.
 	Date  time.Time `json:"date"`
 	Files int       `json:"files"`
@@ -112,6 +114,11 @@ func (c *Citation) BibTeX() string {
 	if c.URL != "" {
 		return c.publishedBibTeX()
 	}
+	// A folder's name may hold anything, and the snapshot's is enough to find it.
+	address, content := c.Address, c.countFiles()
+	if c.Folder != "" {
+		address, content = strings.TrimSuffix(address, c.Folder), "one folder of "+content
+	}
 	return fmt.Sprintf(`@misc{%[1]s:%[2]s,
   title         = {{%[1]s, snapshot %[2]s}},
   howpublished  = {\url{%[3]s}},
@@ -119,7 +126,7 @@ func (c *Citation) BibTeX() string {
   year          = {%[5]d},
   date          = {%[6]s},
   note          = {Version %[4]d, %[7]s. Manifest SHA-256: \texttt{%[8]s}},
-}`, c.Namespace, c.Snapshot, c.Address, c.Version, c.Date.Year(), c.Date.Format(time.DateOnly), c.countFiles(), c.Digest)
+}`, c.Namespace, c.Snapshot, address, c.Version, c.Date.Year(), c.Date.Format(time.DateOnly), content, c.Digest)
 }
 
 func (c *Citation) countFiles() string {

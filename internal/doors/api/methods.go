@@ -53,6 +53,7 @@ func (d *door) listMethods(f *admin.Fleet, s *salvage.Salvage) map[string]endpoi
 		"FindBlocks":        inView(d.findBlocks, partWriter),
 		"CommitTransaction": inView(d.commitTransaction, d.committer),
 		"ListTransactions":  inView(d.listTransactions, lister),
+		"MeasureHistory":    method(g.Reads.MeasureHistory, reader),
 		"CreateSnapshot":    method(g.Commits.CreateSnapshot, writer),
 		"Settle":            inView(d.settle, partWriter),
 

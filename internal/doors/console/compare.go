@@ -53,6 +53,9 @@ func (v *visit) commit() error {
 	if err != nil {
 		return err
 	}
+	if list.Folder != "" {
+		return errs.New(errs.Invalid, "%s is a snapshot of one folder, and so names no commit", v.Ref)
+	}
 	v.Ref = v.Steady(list.At)
 	before := names.RefBefore(list.At)
 	if _, err := v.firstFile(before, "/"); errs.Is(err, errs.NotFound) {

@@ -67,8 +67,8 @@ func (v *visit) Parts(namespace string) (parts []crumb) {
 }
 
 func (v *visit) pin() error {
-	name := strings.TrimSpace(v.Value("name"))
-	if _, err := call[varvepb.Outcome](v, "CreateSnapshot", &varvepb.CreateSnapshotRequest{Namespace: v.Namespace, Ref: v.Ref, Name: name}); err != nil {
+	name, folder := strings.TrimSpace(v.Value("name")), asFolder(v.Value("folder"))
+	if _, err := call[varvepb.Outcome](v, "CreateSnapshot", &varvepb.CreateSnapshotRequest{Namespace: v.Namespace, Ref: v.Ref, Name: name, Folder: folder}); err != nil {
 		v.showFailure("pin", err)
 		return nil
 	}
@@ -145,7 +145,7 @@ func (v *visit) findSnapshot() (*cite.Citation, error) {
 	}
 	s := list.Snapshots[0]
 	return &cite.Citation{
-		Address: "varve://" + v.Namespace + "@" + s.Name + "/", Namespace: v.Namespace, Snapshot: s.Name,
+		Address: "varve://" + v.Namespace + "@" + s.Name + "/" + s.Folder, Namespace: v.Namespace, Snapshot: s.Name, Folder: s.Folder,
 		// Version 0 was never committed.
 		Version: s.Version, Date: time.UnixMilli(cmp.Or(s.CommittedUnixMs, s.CreatedUnixMs)).UTC(),
 	}, nil

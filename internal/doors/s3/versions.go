@@ -85,7 +85,8 @@ func (r *request) openVersion(open opener, a read.Address, id string) (*read.Dow
 	if err != nil {
 		return nil, err
 	}
-	if err := r.checkReached(a, version); err != nil {
+	onlyFolder, err := r.checkReached(a, version)
+	if err != nil {
 		return nil, err
 	}
 	at := func(ref string) (*read.Download, error) {
@@ -110,16 +111,23 @@ func (r *request) openVersion(open opener, a read.Address, id string) (*read.Dow
 		}
 		return d, err
 	}
+	if onlyFolder { // It has no history, and nothing outside its folder may be read through it.
+		d, err := at(a.Ref)
+		if errs.Is(err, errs.NotFound) {
+			return nil, s3err.GetNoSuchVersionErr(a.Path, id)
+		}
+		return d, err
+	}
 	for _, ref := range slices.Compact([]string{names.VersionRef(version), a.Ref, ""}) {
 		if d, err := at(ref); !errs.Is(err, errs.NotFound) {
 			return d, err
 		}
 	}
-	switch next, err := r.replacedBy(a, version); {
+	switch holder, err := r.lastHolder(a, version); {
 	case err != nil:
 		return nil, err
-	case next != 0:
-		if d, err := at(names.RefBefore(next)); !errs.Is(err, errs.NotFound) {
+	case holder != "":
+		if d, err := at(holder); !errs.Is(err, errs.NotFound) {
 			return d, err
 		}
 	}
@@ -159,36 +167,40 @@ func (r *request) snapshotsBetween(namespace string, first, end uint64) (found [
 	return found, nil
 }
 
-// replacedBy returns the first kept version after the given one that wrote or deleted the object, or 0.
-func (r *request) replacedBy(a read.Address, version uint64) (next uint64, err error) {
+// lastHolder returns the ref of a version that may still have what the given one wrote: one that thinning keeps, or else that before
+// the next which wrote or deleted the object. It is "" if there is none.
+func (r *request) lastHolder(a read.Address, version uint64) (ref string, err error) {
 	for asked := (&pb.ListObjects{Prefix: a.Path, Versions: true, Limit: versionsPerLook}); ; {
 		page, err := r.gateway.Reads.ListObjects(r.ctx, a.Namespace, "", asked)
 		if err != nil {
-			return 0, err
+			return "", err
 		}
 		for _, entry := range page.Entries {
-			if entry.File.Path != a.Path || entry.File.Version <= version {
-				return next, nil
+			if entry.File.Path == a.Path && entry.File.Version == version && entry.KeptIn != 0 {
+				return names.VersionRef(entry.KeptIn), nil
 			}
-			next = entry.File.Version
+			if entry.File.Path != a.Path || entry.File.Version <= version {
+				return ref, nil
+			}
+			ref = names.RefBefore(entry.File.Version)
 		}
 		if !page.More || page.After != a.Path {
-			return next, nil
+			return ref, nil
 		}
 		asked.After, asked.AfterVersion = page.After, page.AfterVersion
 	}
 }
 
 // checkReached keeps a snapshot's bucket, or any other with a ref, from serving what was written after it.
-func (r *request) checkReached(a read.Address, version uint64) error {
+func (r *request) checkReached(a read.Address, version uint64) (onlyFolder bool, _ error) {
 	if a.Ref == "" {
-		return nil
+		return false, nil
 	}
 	page, err := r.gateway.Reads.ListObjects(r.ctx, a.Namespace, a.Ref, &pb.ListObjects{Prefix: "/"})
 	if err == nil && version > page.At {
-		return s3err.GetNoSuchVersionErr(a.Path, r.versionID(version))
+		return false, s3err.GetNoSuchVersionErr(a.Path, r.versionID(version))
 	}
-	return err
+	return page.GetOnlyFolder(), err
 }
 
 func (r *request) listVersions() error {

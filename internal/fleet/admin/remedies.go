@@ -28,6 +28,8 @@ func Remedies() []Remedy {
 		{"META_DISK_LOW", "Free some room on that disk, but delete nothing in the node's directory. Or move its replicas with `varve node drain`."},
 		{"STORE_DISK_FAILED", "Look at the disk, and restart the node on it or on a new one."},
 		{"STORE_FULL", "Add stores, or let old versions expire with `varve ns set NS --keep-for`."},
+		{"META_FILLING", "Thin those namespaces' history with `varve ns set NS --keep-for --keep-hourly --keep-daily`, and limit --keep-keys-for. Or add meta nodes, or larger disks."},
+		{"STORES_FILLING", "See what holds the room with `varve du --history varve://NS`, and thin that history with `varve ns set`. Or add stores."},
 		{"TRANSACTIONS_PILE_UP", "Have the job that uses that access key abort what it gives up, or begin with a shorter --ttl. `varve txn ls NS` lists them, and each expires by itself."},
 		{"TOO_FEW_STORES", "Add stores, or bring back those that are written off or draining."},
 		{"TOO_FEW_ZONES", "Add stores in another zone. Replicas need meta nodes in three zones, and from four machines on, three must lie outside each zone. A root of four or five needs five, with at most two in a zone."},

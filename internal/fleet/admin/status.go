@@ -85,6 +85,7 @@ func (f *Fleet) Status(ctx context.Context, _ *varvepb.StatusRequest) (*varvepb.
 	r.addMirrors(counts, time.Now())
 	r.addTransactions(counts)
 	r.addRepair(reports(), counts)
+	r.addGrowth(reports())
 	r.addLoad(reports())
 	r.addWrites(reports())
 	r.spareDisks()

@@ -9,6 +9,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/gateway/admit"
 	"github.com/tidewater-imaging/varve/internal/gateway/upload"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
 	"github.com/tidewater-imaging/varve/internal/storage/packs"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -24,6 +25,11 @@ func (pl *Pipeline) Import(ctx context.Context, ns *clusterpb.Namespace, r *varv
 				return nil, err
 			}
 			change.S3Object, _ = object.MarshalVT() // It cannot fail.
+		}
+	}
+	if namespace.ImportsThinned(r) {
+		if err := pl.namespaces.CheckLevel(level.Three, "a mirror of thinned history or of a folder's snapshot"); err != nil {
+			return nil, err
 		}
 	}
 	imported := &pb.Import{

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -13,6 +15,11 @@ func (pl *Pipeline) UpdateNamespace(ctx context.Context, r *varvepb.UpdateNamesp
 	ns, err := pl.namespaces.Lookup(ctx, r.Name)
 	if err != nil {
 		return nil, err
+	}
+	if namespace.NamesThinning(r.Settings) {
+		if err := pl.namespaces.CheckLevel(level.Three, "thinning"); err != nil {
+			return nil, err
+		}
 	}
 	configure := &pb.Command_Configure{Configure: cmp.Or(r.Settings, &varvepb.Settings{})}
 	if _, err := pl.decideIn(ctx, ns, &pb.Command{Request: r.RequestId, IfRetention: r.IfRetention, Op: configure}); err != nil {

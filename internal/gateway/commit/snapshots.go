@@ -1,10 +1,12 @@
 package commit
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -14,7 +16,12 @@ func (pl *Pipeline) CreateSnapshot(ctx context.Context, r *varvepb.CreateSnapsho
 	if err := names.CheckSnapshot(r.Namespace, r.Name); err != nil {
 		return nil, err
 	}
-	create := &pb.Command_CreateSnapshot{CreateSnapshot: &pb.CreateSnapshot{Name: r.Name, Ref: r.Ref}}
+	if r.Folder != "" {
+		if err := cmp.Or(names.CheckFolder(r.Folder), pl.namespaces.CheckLevel(level.Three, "a snapshot of one folder")); err != nil {
+			return nil, err
+		}
+	}
+	create := &pb.Command_CreateSnapshot{CreateSnapshot: &pb.CreateSnapshot{Name: r.Name, Ref: r.Ref, Folder: r.Folder}}
 	return pl.decide(ctx, r.Namespace, &pb.Command{Request: r.RequestId, Op: create})
 }
 

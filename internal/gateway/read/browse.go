@@ -180,7 +180,8 @@ func (rd *Reader) askByName(ctx context.Context, name string, query *pb.Query) (
 
 // ListSnapshots returns one page of a namespace's snapshots, by name.
 func (rd *Reader) ListSnapshots(ctx context.Context, r *varvepb.ListSnapshotsRequest) (*varvepb.ListSnapshotsResponse, error) {
-	answer, err := rd.askByName(ctx, r.Namespace, &pb.Query{Op: &pb.Query_ListSnapshots{ListSnapshots: &pb.ListSnapshots{From: r.From, Removed: r.Removed}}})
+	asked := &pb.ListSnapshots{From: r.From, Removed: r.Removed, WithFolders: r.WithFolders}
+	answer, err := rd.askByName(ctx, r.Namespace, &pb.Query{Op: &pb.Query_ListSnapshots{ListSnapshots: asked}})
 	return answer.GetSnapshots(), err
 }
 

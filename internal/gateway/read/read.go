@@ -236,7 +236,7 @@ func locate(ref, path, etag string, r Range) *pb.Query {
 // again asks for more of the same file. In a transaction it may have been overwritten, which its etag shows.
 func (d *Download) again(r Range) *pb.Query {
 	ref := d.address.Ref
-	if !names.IsTransaction(ref) && !d.branch {
+	if !names.IsTransaction(ref) && !d.branch && !d.first.OnlyFolder {
 		ref = names.VersionRef(d.At)
 	}
 	query := locate(ref, d.File.Path, d.File.Etag, r)

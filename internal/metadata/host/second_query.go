@@ -25,7 +25,7 @@ const (
 // needsSecond says that a query's answer goes to a client, or says that packs are safe.
 func needsSecond(query *pb.Query) bool {
 	switch query.Op.(type) {
-	case *pb.Query_Describe, *pb.Query_ListTransactions, *pb.Query_ListLost, *pb.Query_FindCall, *pb.Query_FeedKeys:
+	case *pb.Query_Describe, *pb.Query_ListTransactions, *pb.Query_ListLost, *pb.Query_FindCall, *pb.Query_MeasureHistory, *pb.Query_FeedKeys:
 		return true
 	}
 	return route.ReadsForClient(query) || needsNoObjection(query)

@@ -17,6 +17,9 @@ func (s step) commit(commit *pb.Commit, id *varvepb.RequestId) *pb.Result {
 	if err := cmp.Or(checkCommit(commit), s.blocks.CheckPacks(commit.GetPacks())); err != nil {
 		return apply.Failed(err)
 	}
+	if err := s.confineRestores(commit.Changes); err != nil {
+		return apply.Failed(err)
+	}
 	s.previousCopiesAsked = commit.Unconfirmed.GetCode() == errs.Damaged
 	froze := s.thaw(id)
 	if commit.Transaction != "" {

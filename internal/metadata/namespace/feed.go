@@ -83,6 +83,8 @@ func (q query) feedSkipping(page *feedPage, after uint64, from, ref string) erro
 	switch {
 	case err != nil:
 		return err
+	case t.Folder != "":
+		return errs.New(errs.Invalid, "%s has only the folder %q, and a feed gives whole versions", ref, t.Folder)
 	case q.answer.Branch && t.Version != after:
 		return errs.New(errs.Conflict, "the branch %s begins at version %d, and not at %d", ref, t.Version, after)
 	case q.answer.Branch:

@@ -83,6 +83,8 @@ func (s step) importStep(command *pb.Import, id *varvepb.RequestId) *pb.Result {
 		return apply.Failed(errs.New(errs.Conflict, "the namespace is a mirror of another source; nothing was applied"))
 	case command.Unconfirmed != nil:
 		return apply.Failed(command.Unconfirmed)
+	case s.Header.Level < level.Three && ImportsThinned(command.Request):
+		return apply.Failed(errLevelLags())
 	case s.Header.Level < level.Two && ImportsAtLevelTwo(command.Request):
 		return apply.Failed(errLevelLags())
 	case s.Header.Level < level.Three && ImportsAtLevelThree(command.Request):
@@ -108,6 +110,8 @@ func (s step) importStep(command *pb.Import, id *varvepb.RequestId) *pb.Result {
 		return s.importPart(step.Part)
 	case *varvepb.ImportRequest_Snapshots:
 		return s.importSnapshots(step.Snapshots.GetSnapshots())
+	case *varvepb.ImportRequest_Kept:
+		return s.importKept(step.Kept.GetListed())
 	case *varvepb.ImportRequest_Deletions:
 		return s.importDeletions(step.Deletions)
 	case *varvepb.ImportRequest_Lost:
@@ -143,6 +147,7 @@ func (s step) importSnapshots(snapshots []*varvepb.Snapshot) *pb.Result {
 		if !schema.Marked(s.Rows, schema.TextKey(schema.Snapshots, snapshot.Name)) {
 			s.addSnapshot(snapshot.Name, &pb.Snapshot{
 				Version: snapshot.Version, UnixMs: snapshot.CreatedUnixMs, CommittedUnixMs: snapshot.CommittedUnixMs, Deleted: snapshot.Removed,
+				Folder: snapshot.Folder,
 			})
 		}
 	}
@@ -157,6 +162,8 @@ func (s step) checkImportedSnapshot(snapshot *varvepb.Snapshot) error {
 	switch {
 	case !names.IsName(name) && !names.IsDayName(name) || snapshot.Version < s.Header.Origin:
 		return errs.New(errs.Invalid, "%.80q cannot name a snapshot of version %d", name, snapshot.GetVersion())
+	case snapshot.Folder != "" && (names.CheckFolder(snapshot.Folder) != nil || !names.IsName(name)):
+		return errs.New(errs.Invalid, "%.80q cannot name a snapshot of the folder %.200q", name, snapshot.Folder)
 	case tree.NamesBranch(s.Rows, name) || s.Rows.Get(schema.TextKey(schema.Snapshots, name), earlier) && earlier.Version != snapshot.Version:
 		return errs.New(errs.Conflict, "the name %q means something else in the mirror", name)
 	case snapshot.Removed:

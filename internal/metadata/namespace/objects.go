@@ -117,7 +117,7 @@ func listObjects(t tree.Tree, q *pb.ListObjects) (*pb.Listing, error) {
 	if err := cmp.Or(names.CheckPrefix(q.GetPrefix()), names.CheckPrefix(q.GetAfter()), names.CheckPrefix(q.GetDelimiter())); err != nil {
 		return nil, err
 	}
-	page := objectPage{&pb.Listing{At: t.Version, After: q.After, AfterVersion: q.AfterVersion}, q, min(max(1, int(q.Limit)), maxPageObjects)}
+	page := objectPage{&pb.Listing{At: t.Version, OnlyFolder: t.Folder != "", After: q.After, AfterVersion: q.AfterVersion}, q, min(max(1, int(q.Limit)), maxPageObjects)}
 	from := q.After
 	if folder := RollUp(q.After, q.Prefix, q.Delimiter); folder != "" && folder == q.After {
 		from = string(tables.After([]byte(folder)))
@@ -175,15 +175,39 @@ func (p objectPage) visit(w *tree.Walk, path string) {
 
 // versionUpTo returns the last change to a path up to a version, or nil if no retained version shows it.
 func versionUpTo(t tree.Tree, path string, version uint64) *pb.Listed {
-	if version == 0 || version < t.Header.Oldest && version != t.Version {
+	if t.Folder != "" {
+		return ownVersion(t, path, version)
+	}
+	h := t.Header
+	version = t.ReadableUpTo(version)
+	if version == 0 {
 		return nil
 	}
-	file, changed := tree.At(t.Rows, t.Header, version).LastChange(path)
-	switch {
-	case file != nil:
-		return listed(path, file)
-	case changed == 0 || changed <= t.Header.Oldest:
-		return nil // It hides nothing that can be read.
+	file, changed := tree.At(t.Rows, h, version).LastChange(path)
+	if file != nil {
+		entry := listed(path, file)
+		if version < h.Oldest && h.Thinning != nil {
+			entry.KeptIn = version
+		}
+		return entry
+	}
+	if changed <= h.Oldest { // It hides nothing that can be read, unless thinning has kept that.
+		changed = 0
+		if h.Thinning != nil {
+			_, changed = t.KeptChange(path, min(version, h.Oldest))
+		}
+	}
+	if changed == 0 {
+		return nil
 	}
 	return &pb.Listed{File: &varvepb.File{Path: path, Version: changed, ModifiedUnixMs: t.Entry(changed).GetUnixMs()}, Deleted: true}
+}
+
+// ownVersion is versionUpTo for a folder's snapshot, which has no history.
+func ownVersion(t tree.Tree, path string, version uint64) *pb.Listed {
+	file := t.File(path)
+	if file == nil || file.Birth > version {
+		return nil
+	}
+	return listed(path, file)
 }

@@ -39,6 +39,8 @@ type plan struct {
 	deferred bool
 	// takesLost is for a job that can no longer be refused. The commit's check will find what has been lost meanwhile.
 	takesLost bool
+	// ofJob says that its source has a pin, and so can be read even if that is a snapshot which has been removed since.
+	ofJob bool
 	// lease is the transaction that the edits are for, or 0 if they are to make a version.
 	lease uint64
 	edits sets.RowSet[string, edit]
@@ -170,8 +172,10 @@ func (p *plan) sourceOf(change *varvepb.Change) (tree.Tree, error) {
 	if sourceRef(change) == "" {
 		return p.base, nil
 	}
-	version, err := tree.Resolve(p.Rows, p.Header, sourceRef(change))
-	return tree.At(p.Rows, p.Header, version), err
+	if pin := p.jobsPin(change); pin != nil {
+		return tree.AtFolder(p.Rows, p.Header, pin), nil
+	}
+	return tree.Open(p.Rows, p.Header, sourceRef(change))
 }
 
 // sourcePath returns the file or folder that a change other than a put reads.

@@ -18,6 +18,8 @@ type Progress struct {
 	Applied, Clock, OtherClockIndex uint64
 	// StoredBytes of PackBytes are live.
 	StoredBytes, PackBytes uint64
+	// RawBytes are the shards of all packs.
+	RawBytes uint64
 	// Urgent says that a client waits for Advance. Collection has nothing to do before logged time DueMs, and until
 	// AdvanceMs it may wait for some entry to do it on the side.
 	Urgent           bool
@@ -71,6 +73,7 @@ func (m *Machine) Progress() Progress {
 		Applied: h.Applied, Clock: h.Clock, OtherClockIndex: h.OtherClockIndex, Backup: backupOf(h),
 	}
 	p.SealIndex, p.HadSnapshot, p.IsMirror = h.SealIndex, h.HadSnapshot, h.Mirror != nil
+	p.RawBytes = h.RawBytes
 	if h.SealIndex == 0 {
 		p.LeasesDueMs = m.leases.DueMs()
 		p.Mending = len(h.StagedCommit.GetMend()) > 0

@@ -91,7 +91,7 @@ func (q query) run(asked *pb.Query) error {
 	case *pb.Query_List:
 		q.answer.Listing, err = watchedList(q.watch, t, op.List)
 		if err == nil {
-			q.answer.Listing.Branch = q.answer.Branch
+			q.answer.Listing.Branch, q.answer.Listing.Folder = q.answer.Branch, t.Folder
 		}
 	case *pb.Query_ListObjects:
 		q.answer.Objects, err = watchedListObjects(q.watch, t, op.ListObjects)
@@ -123,7 +123,7 @@ func (q query) run(asked *pb.Query) error {
 			q.answer.Description = q.describe()
 		}
 	case *pb.Query_ListSnapshots:
-		q.answer.Snapshots = q.listSnapshots(op.ListSnapshots)
+		q.answer.Snapshots, err = q.listSnapshots(op.ListSnapshots)
 	case *pb.Query_Feed:
 		q.answer.Feed, err = q.feed(op.Feed)
 	case *pb.Query_News:
@@ -149,6 +149,8 @@ func (q query) run(asked *pb.Query) error {
 		}
 	case *pb.Query_Survey:
 		blocks.Survey(q.rows, q.header, op.Survey, &q.scratch.blocks, &q.scratch.arena, q.answer)
+	case *pb.Query_MeasureHistory:
+		q.answer.History, err = t.MeasureHistory(op.MeasureHistory)
 	case *pb.Query_Review:
 		q.answer.Reviewed, err = q.review(asked.Ref, op.Review, reviewWork)
 	default:
@@ -161,8 +163,7 @@ func (q query) tree(ref string) (tree.Tree, error) {
 	branch := names.IsName(ref) && tree.NamesBranch(q.rows, ref)
 	q.answer.Branch = q.answer.Branch || branch
 	if !branch && !names.IsTransaction(ref) {
-		version, err := tree.Resolve(q.rows, q.header, ref)
-		return tree.At(q.rows, q.header, version), err
+		return tree.Open(q.rows, q.header, ref)
 	}
 	lease, err := readTransaction(q.rows, q.header, ref)
 	if err != nil {
@@ -210,7 +211,8 @@ func locateFile(t tree.Tree, scratch *QueryScratch, q *pb.Locate) (*pb.Located, 
 		return found, nil
 	}
 	found.File, found.At, found.Offset = stampInto(t, &room.file, q.Path, file), t.Version, min(q.Offset, file.Size)
-	found.Expires = t.Header.Settings.GetKeepVersions() > 0 || t.Header.Settings.GetKeepForMs() > 0
+	found.OnlyFolder = t.Folder != ""
+	found.Expires = !found.OnlyFolder && (t.Header.Settings.GetKeepVersions() > 0 || t.Header.Settings.GetKeepForMs() > 0)
 	found.File.Metadata, found.File.Etag = schema.MetadataMap(file.Metadata), fileEtag
 	if headers := file.Object.GetHeaders(); len(headers) > 0 {
 		found.File.S3Headers = schema.MetadataMap(headers)
@@ -326,6 +328,6 @@ func (q query) describe() *varvepb.Namespace {
 		Head: h.Head, Oldest: h.Oldest, Settings: h.Settings, LoggedMs: q.loggedMs, Files: h.Files, Bytes: h.Bytes,
 		HistoricalBytes: h.HistoricalBytes, StoredBytes: h.StoredBytes, ReclaimableBytes: h.PackBytes - h.StoredBytes, RawBytes: h.RawBytes,
 		Snapshots: h.Snapshots, StagedBytes: open.StagedBytes, Transactions: open.Transactions, Branches: open.Branches, Recoveries: schema.RecoveriesOf(h),
-		UncappedBytes: open.UncappedBytes, Origin: new(h.Origin), Mirror: h.Mirror,
+		UncappedBytes: open.UncappedBytes, Origin: new(h.Origin), Mirror: h.Mirror, ThinnedVersions: h.Thinning.GetCount(),
 	}
 }

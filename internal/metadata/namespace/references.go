@@ -102,13 +102,13 @@ func (p *referencePage) addEach(changes []*pb.Change, add func(*pb.Change)) {
 func (p *referencePage) addChange(base tree.Tree, c *pb.Change) {
 	change, source := c.GetChange(), base
 	if ref := sourceRef(change); ref != "" {
-		version, err := tree.Resolve(p.rows, p.header, ref)
+		var err error
+		source, err = tree.Open(p.rows, p.header, ref)
 		if err != nil {
 			parsed, _ := names.ParseRef(ref)
 			p.Unresolved = p.Unresolved || !parsed.Numbered || parsed.Version > p.header.Head
 			return
 		}
-		source = tree.At(p.rows, p.header, version)
 	}
 	switch {
 	case change.GetRestore() != nil:

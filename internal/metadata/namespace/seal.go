@@ -27,8 +27,9 @@ func (s step) seal(seal *pb.Seal) *pb.Result {
 		if seal.GetIfEmpty() && s.Header.Files > 0 {
 			return apply.Failed(errs.New(errs.Conflict, "the namespace still has files (%d)", s.Header.Files))
 		}
-		if seal.GetIfNoHistory() && s.Header.Oldest < s.Header.Head {
-			return apply.Failed(errs.New(errs.Conflict, "the namespace still has older versions (%d)", tree.CountOlder(s.Header)))
+		thinned := s.Header.Thinning.GetCount()
+		if seal.GetIfNoHistory() && (s.Header.Oldest < s.Header.Head || thinned > 0) {
+			return apply.Failed(errs.New(errs.Conflict, "the namespace still has older versions (%d)", tree.CountOlder(s.Header)+thinned))
 		}
 		s.Header.SealIndex = s.Index
 		if s.Header.Level == level.Zero {

@@ -55,6 +55,9 @@ func (s *sim) act() {
 	if s.watches() {
 		actions = append(actions, s.slideImplicit, s.slideImplicit, s.slideImplicit, s.askAboutVersion, s.askAboutVersion)
 	}
+	if s.thinning != nil {
+		actions = append(actions, s.thinningActions()...)
+	}
 	for range 40 + s.IntN(160) {
 		oneOf(s, actions...)()
 		switch {
@@ -116,8 +119,8 @@ func (s *sim) drawPath(tree files) string {
 // drawRef is mostly of a version that is retained, or has only just expired.
 func (s *sim) drawRef() string {
 	switch {
-	case len(s.snapshots) > 0 && s.oneIn(3):
-		return oneOf(s, keysOf(s.snapshots)...)
+	case len(s.snapshotsOf(false)) > 0 && s.oneIn(3):
+		return oneOf(s, s.snapshotsOf(false)...)
 	case s.oneIn(6):
 		return names.VersionRef(s.Uint64N(s.newest() + 2))
 	}
@@ -169,6 +172,7 @@ func (s *sim) drawChange(tree files) *pb.Change {
 			copied.FromRef = s.drawSource()
 		}
 	}
+	s.maybeFromFolder(change)
 	if s.oneIn(6) {
 		change.IfVersion = new(oneOf(s, tree[change.Path].at()%uncommitted, tree[change.Path].at()%uncommitted, 0, s.newest()))
 		if CheckChange(change) != nil {
@@ -372,13 +376,17 @@ func (s *sim) snapshotSome() {
 }
 
 func (s *sim) retaining(versions, forMs, keysForMs uint64) *pb.Command {
-	return &pb.Command{Request: s.newID(), Op: &pb.Command_Configure{
-		Configure: &varvepb.Settings{KeepVersions: &versions, KeepForMs: &forMs, KeepKeysForMs: &keysForMs},
-	}}
+	settings := &varvepb.Settings{KeepVersions: &versions, KeepForMs: &forMs, KeepKeysForMs: &keysForMs}
+	if s.thinning != nil {
+		settings.KeepHourlyMs, settings.KeepDailyMs = new(uint64), new(uint64)
+	}
+	return &pb.Command{Request: s.newID(), Op: &pb.Command_Configure{Configure: settings}}
 }
 
 func (s *sim) configure() {
-	s.send(s.retaining(oneOf[uint64](s, 0, 1, 1, 1, 2, 5), oneOf[uint64](s, 0, 0, 0, 1000, 30_000), oneOf[uint64](s, 0, 0, 5000)))
+	command := s.retaining(oneOf[uint64](s, 0, 1, 1, 1, 2, 5), oneOf[uint64](s, 0, 0, 0, 1000, 30_000), oneOf[uint64](s, 0, 0, 5000))
+	s.drawThinning(command.GetConfigure())
+	s.send(command)
 }
 
 func (s *sim) passSomeTime() {

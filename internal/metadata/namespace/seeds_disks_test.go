@@ -350,6 +350,7 @@ func (s *sim) settleDown() {
 	if want := s.mustKeepFrom(); s.oldest < want {
 		breakf("nothing is due, and version %d is kept where %d would do", s.oldest, want)
 	}
+	s.checkNoneOutstays()
 	s.checkOnlyNeededBlocks()
 }
 
@@ -366,7 +367,7 @@ func (s *sim) checkOnlyNeededBlocks() {
 			needed[hash] = true
 		}
 	}
-	for _, in := range append(s.sights(), s.implicitSights()...) {
+	for _, in := range slices.Concat(s.sights(), s.implicitSights(), s.jobsFolders()) {
 		for path, file := range in.files {
 			for _, b := range file.blocks {
 				needed[string(b.Sha256)] = true

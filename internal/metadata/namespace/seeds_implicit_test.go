@@ -24,7 +24,7 @@ func (m *model) sourcesOf(changes []*pb.Change) map[string]files {
 	for _, c := range changes {
 		ref := sourceRef(c.Change)
 		if version, found := m.versionOf(ref); found && ref != "" {
-			sources[ref] = m.history[version].files
+			sources[ref] = m.history[version].files.under(m.folders[ref])
 		}
 	}
 	return sources

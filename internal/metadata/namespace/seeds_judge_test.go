@@ -29,6 +29,7 @@ func (s *sim) deliver(command *pb.Command) (result *pb.Result) {
 		s.observeNewer(s.open[ref])
 		s.observe(s.open[ref])
 	}
+	s.observeThinning()
 	s.observeExpiry(command)
 	s.checkHeader()
 	if s.oneIn(3) {
@@ -103,6 +104,9 @@ func (s *sim) judgeCommand(command *pb.Command) *pb.Result {
 	case *pb.Command_Configure:
 		s.keepVersions, s.keepForMs, s.keepKeysForMs = *op.Configure.KeepVersions, *op.Configure.KeepForMs, *op.Configure.KeepKeysForMs
 		s.configuredAt = s.index() + 1
+		if s.thinning != nil {
+			s.thinning.hourlyMs, s.thinning.dailyMs = *op.Configure.KeepHourlyMs, *op.Configure.KeepDailyMs
+		}
 		return wantEnding(s.apply(command), ending{version: s.newest()})
 	case *pb.Command_Reserve:
 		s.gatewayLeases[s.index()+1] = true
@@ -157,6 +161,9 @@ func (s *sim) changeSnapshots(command *pb.Command) ending {
 		return ending{version: version}
 	}
 	create := command.GetCreateSnapshot()
+	if create.Folder != "" {
+		return s.createFolderSnapshot(create)
+	}
 	version, found := s.versionOf(create.Ref)
 	if named, taken := s.snapshots[create.Name]; taken && found && named == version {
 		s.reached["snapshot made again"] = true

@@ -33,6 +33,10 @@ type model struct {
 	outcomes                    map[string]*pb.Result // by nonce
 	gatewayLeases               map[uint64]bool
 	nodes                       [simNodes + 1]*pb.Store
+	// thinning is nil in the histories that draw nothing of seeds_thinning_test.go.
+	thinning *thinning
+	// folders are those of the snapshots that have only one, removed or not.
+	folders map[string]string
 }
 
 type modelVersion struct {
@@ -168,12 +172,12 @@ func (m *model) pinned(version uint64) bool {
 			return true
 		}
 	}
-	for _, named := range m.snapshots {
-		if named == version {
+	for name, named := range m.snapshots {
+		if named == version && m.folders[name] == "" {
 			return true
 		}
 	}
-	return false
+	return m.thinning != nil && m.thinning.kept[version]
 }
 
 func (m *model) retained(version uint64) bool {
@@ -241,7 +245,7 @@ func (p planner) add(c *pb.Change) {
 			p.faults.add(errs.NotFound)
 			return
 		}
-		source = p.history[version].files
+		source = p.history[version].files.under(p.folders[ref])
 	}
 	switch op := change.Op.(type) {
 	case *varvepb.Change_Put:

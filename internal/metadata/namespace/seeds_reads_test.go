@@ -53,7 +53,7 @@ func (s *sim) sights() (all []sight) {
 	}
 	all = append(all, sight{"", s.newest(), s.history[s.newest()].files})
 	for _, name := range keysOf(s.snapshots) {
-		all = append(all, sight{name, s.snapshots[name], s.history[s.snapshots[name]].files})
+		all = append(all, sight{name, s.snapshots[name], s.history[s.snapshots[name]].files.under(s.folders[name])})
 	}
 	for _, ref := range keysOf(s.open) {
 		if t := s.open[ref]; !t.busy && t.kind != pb.Transaction_KIND_IMPLICIT {
@@ -92,6 +92,10 @@ func (s *sim) checkSome() {
 	r.checkFile(in, s.drawPath(in.files))
 	r.checkDiff(draw(), in, &pb.Diff{Prefix: prefix, Limit: limit})
 	r.checkLog(draw(), &pb.Log{Path: oneOf(s, s.drawFolder(), s.drawPath(in.files)), Limit: limit})
+
+	if s.thinning != nil {
+		r.checkThinned(draw())
+	}
 
 	list := &pb.Query_List{List: &pb.List{}}
 	if version := s.Uint64N(s.newest() + 2); !s.retained(cmp.Or(version, s.origin)) {
@@ -190,6 +194,7 @@ func (r reader) checkLocated(query *pb.Query, found *pb.Located, file *plainFile
 
 func (r reader) checkDiff(before, after sight, diff *pb.Diff) {
 	var got, want []*varvepb.Difference
+	before.files, after.files = before.files.under(r.folders[after.ref]), after.files.under(r.folders[before.ref])
 	for _, path := range differingPaths(before.files, after.files, diff.Prefix) {
 		difference := &varvepb.Difference{Path: path, Kind: "modified", SizeBefore: before.files[path].size(), SizeAfter: after.files[path].size()}
 		if before.files[path] == nil {
@@ -221,7 +226,9 @@ func (r reader) checkLog(in sight, log *pb.Log) {
 			break
 		}
 	}
-	if log.Path == "" || strings.HasSuffix(log.Path, "/") {
+	if r.folders[in.ref] != "" || r.thinning != nil && len(r.thinning.kept) > 0 {
+		wantSame(query, got, r.thinnedLog(in, log.Path))
+	} else if log.Path == "" || strings.HasSuffix(log.Path, "/") {
 		wantSame(query, got, r.folderLog(in.at, log.Path))
 	} else {
 		wantSame(query, got, r.fileLog(in.at, log.Path))

@@ -41,6 +41,7 @@ import (
 //	seeds_disks_test.go    shards, erase orders, upkeep, and what may remain at the end
 //	seeds_repair_test.go   repair and re-coding
 //	seeds_newer_test.go    more histories, with the fields that entries of format 2.10 lack
+//	seeds_thinning_test.go more histories, with thinning, dates and folders' snapshots
 //	seeds_sources_test.go  that an implicit transaction reads its refs at its own version
 //
 // The model leaves the machine free in when it does large work, and in nothing else. So the test looks
@@ -292,7 +293,11 @@ func (s *sim) apply(command *pb.Command) *pb.Result {
 		}
 	}
 	before := s.machine.header.CloneVT()
-	s.unixMs = int64(s.Uint64()) >> s.IntN(64)
+	if s.thinning != nil {
+		s.moveWallClock()
+	} else {
+		s.unixMs = int64(s.Uint64()) >> s.IntN(64)
+	}
 	entry := NewEntry(level.Newest, s.nowMs, fuzztest.Encode(command))
 	entry.UnixMs = s.unixMs
 	if s.machine.header.LoggedMs == s.nowMs && s.oneIn(8) {

@@ -6,9 +6,11 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/leases"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/protection"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/tree"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -66,6 +68,8 @@ func overlay(base, change *varvepb.Settings) *varvepb.Settings {
 		BlockSize:      cmp.Or(change.BlockSize, base.BlockSize),
 		KeepVersions:   cmp.Or(change.KeepVersions, base.KeepVersions),
 		KeepForMs:      cmp.Or(change.KeepForMs, base.KeepForMs),
+		KeepHourlyMs:   cmp.Or(change.KeepHourlyMs, base.KeepHourlyMs),
+		KeepDailyMs:    cmp.Or(change.KeepDailyMs, base.KeepDailyMs),
 		MaxStagedBytes: cmp.Or(change.MaxStagedBytes, base.MaxStagedBytes),
 		KeepKeysForMs:  cmp.Or(change.KeepKeysForMs, base.KeepKeysForMs),
 		QuotaBytes:     cmp.Or(change.QuotaBytes, base.QuotaBytes),
@@ -80,6 +84,9 @@ func checkSettings(s, change *varvepb.Settings, stores int) error {
 		return errs.New(errs.Invalid, "a block size is between %d and %d bytes", minBlockBytes, block.MaxBytes)
 	case s.GetMaxStagedBytes() < minStagedBytes:
 		return errs.New(errs.Invalid, "the limit on staged bytes is at least %d", minStagedBytes)
+	case tree.Thins(s) && s.GetKeepVersions() == 0 && s.GetKeepForMs() == 0:
+		return errs.New(errs.Invalid, "--keep-hourly and --keep-daily thin out what --keep-for or --keep-versions lets go, and so need one of those; "+
+			"to keep every version, set all four to 0")
 	case s.Copies.GetData() != 1 || !block.ValidScheme(s.Copies) || !block.ValidScheme(s.Stripe):
 		return errs.New(errs.Invalid, "copies have one data shard, a stripe has at least one, and neither has over %d shards", block.MaxWidth)
 	}
@@ -102,10 +109,24 @@ func CheckProtection(s *varvepb.Settings, protection string) error {
 	return block.CheckProtection(protection)
 }
 
+// NamesThinning reports whether a change of the settings needs level 3.
+func NamesThinning(change *varvepb.Settings) bool {
+	return change != nil && (change.KeepHourlyMs != nil || change.KeepDailyMs != nil)
+}
+
+// sameRetention goes by thinning only if the client knows of it.
+func sameRetention(now, seen *varvepb.Settings) bool {
+	same := func(aMs, bMs uint64) bool { return min(aMs, longestComparedMs) == min(bMs, longestComparedMs) }
+	sameThinning := !NamesThinning(seen) || same(now.GetKeepHourlyMs(), seen.GetKeepHourlyMs()) && same(now.GetKeepDailyMs(), seen.GetKeepDailyMs())
+	return sameThinning && now.GetKeepVersions() == seen.GetKeepVersions() && same(now.GetKeepForMs(), seen.GetKeepForMs())
+}
+
 // configure changes the settings. Blocks that are already stored are never made weaker.
 func (s step) configure(change, ifRetention *varvepb.Settings) *pb.Result {
-	if now := s.Header.Settings; ifRetention != nil && (now.GetKeepVersions() != ifRetention.GetKeepVersions() ||
-		min(now.GetKeepForMs(), longestComparedMs) != min(ifRetention.GetKeepForMs(), longestComparedMs)) {
+	if s.Header.Level < level.Three && NamesThinning(change) {
+		return apply.Failed(errLevelLags())
+	}
+	if ifRetention != nil && !sameRetention(s.Header.Settings, ifRetention) {
 		return apply.Failed(errs.New(errs.Conflict, "somebody has changed the namespace's retention meanwhile; no setting was changed"))
 	}
 	settings := overlay(s.Header.Settings, change)

@@ -1,6 +1,8 @@
 package namespace
 
 import (
+	"cmp"
+
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
@@ -23,8 +25,9 @@ func (s step) createSnapshot(create *pb.CreateSnapshot) *pb.Result {
 	key, earlier := schema.TextKey(schema.Snapshots, create.GetName()), &pb.Snapshot{}
 	if s.Rows.Get(key, earlier) {
 		if s.Header.Level >= level.One && !earlier.Deleted {
-			if version, err := tree.Resolve(s.Rows, s.Header, create.GetRef()); err == nil && version == earlier.Version {
-				return requests.Replayed(version)
+			source, err := s.sourceOfSnapshot(create)
+			if err == nil && source.Version == earlier.Version && source.Folder == earlier.Folder {
+				return requests.Replayed(source.Version)
 			}
 		}
 		if s.Header.EraOffset != 0 && earlier.Deleted { // A mirror may not have been told of which version.
@@ -36,18 +39,30 @@ func (s step) createSnapshot(create *pb.CreateSnapshot) *pb.Result {
 	if tree.NamesBranch(s.Rows, create.GetName()) {
 		return apply.Failed(errs.New(errs.Conflict, "the name %q was given to a branch, and so can never be a snapshot's", create.GetName()))
 	}
-	version, err := tree.Resolve(s.Rows, s.Header, create.GetRef())
+	source, err := s.sourceOfSnapshot(create)
+	if err == nil && source.Folder != "" {
+		err = s.checkHasFile(source)
+	}
 	if err != nil {
 		return apply.Failed(err)
 	}
-	s.addSnapshot(create.GetName(), &pb.Snapshot{Version: version, UnixMs: s.UnixMs})
-	return apply.Succeeded(version)
+	snapshot := &pb.Snapshot{Version: source.Version, UnixMs: s.UnixMs, Folder: source.Folder}
+	if source.Folder != "" {
+		wider := tree.FolderSnapshot(s.Rows, s.Header, create.Ref)
+		snapshot.CommittedUnixMs = cmp.Or(wider.GetCommittedUnixMs(), source.Entry(source.Version).GetUnixMs())
+	}
+	s.addSnapshot(create.GetName(), snapshot)
+	return apply.Succeeded(source.Version)
 }
 
 // addSnapshot takes a new name. Only an import gives one that is deleted already.
 func (s step) addSnapshot(name string, snapshot *pb.Snapshot) {
 	if !snapshot.Deleted {
-		snapshot.CommittedUnixMs = s.tree.Pin(snapshot.Version, false).Version.GetUnixMs()
+		if snapshot.Folder != "" {
+			s.tree.PinFolder(folderPinOf(snapshot))
+		} else {
+			snapshot.CommittedUnixMs = s.tree.Pin(snapshot.Version, false).Version.GetUnixMs()
+		}
 		s.Header.Snapshots++
 	}
 	s.putSnapshot(name, snapshot)
@@ -73,12 +88,22 @@ func (s step) removeSnapshot(name string) *pb.Result {
 	if s.Header.SnapshotEpoch > 0 {
 		s.Header.SnapshotEpoch++
 	}
-	s.tree.Unpin(snapshot.Version, false)
+	if snapshot.Folder != "" {
+		s.tree.UnpinFolder(folderPinOf(snapshot))
+	} else {
+		s.tree.Unpin(snapshot.Version, false)
+	}
 	return apply.Succeeded(snapshot.Version)
 }
 
-func (q query) listSnapshots(asked *pb.ListSnapshots) *varvepb.ListSnapshotsResponse {
+func (q query) listSnapshots(asked *pb.ListSnapshots) (*varvepb.ListSnapshotsResponse, error) {
 	page := &varvepb.ListSnapshotsResponse{}
+	// Only a mirror asks for the removed ones too. That of the release before would drop the versions that thinning keeps,
+	// and take a folder's snapshot for one of the whole version.
+	isOldMirror := asked.GetRemoved() && !asked.WithFolders
+	if isOldMirror && (q.header.Thinning != nil || tree.Thins(q.header.Settings)) {
+		return nil, errs.New(errs.Invalid, "the namespace's history is thinned, which this client cannot mirror; use a newer `varve`")
+	}
 	// This is how a repeat finds that a mirror is whole. So it waits for the finish to be backed up, as the first answer did.
 	if asked.GetRemoved() && q.header.EraOffset != 0 {
 		q.answer.Awaited = showing(nil, q.header, &pb.Snapshot{ChangedIndex: q.header.SnapshotsIndex})
@@ -95,11 +120,15 @@ func (q query) listSnapshots(asked *pb.ListSnapshots) *varvepb.ListSnapshotsResp
 		}
 		cursor.Read(snapshot)
 		q.answer.Awaited = showing(q.answer.Awaited, q.header, snapshot)
+		if isOldMirror && snapshot.Folder != "" && !snapshot.Deleted {
+			return nil, errs.New(errs.Invalid, "%s is a snapshot of one folder, which this client cannot mirror; use a newer `varve`", name)
+		}
 		if !snapshot.Deleted || asked.GetRemoved() {
 			page.Snapshots = append(page.Snapshots, &varvepb.Snapshot{
 				Name: name, Version: snapshot.Version, CreatedUnixMs: snapshot.UnixMs, CommittedUnixMs: snapshot.CommittedUnixMs, Removed: snapshot.Deleted,
+				Folder: snapshot.Folder,
 			})
 		}
 	}
-	return page
+	return page, nil
 }

@@ -249,12 +249,16 @@ func overlaps(change *varvepb.Change) bool {
 	return from != nil && from.FromRef == "" && (strings.HasPrefix(from.From, change.Path) || strings.HasPrefix(change.Path, from.From))
 }
 
-// fixSource replaces a snapshot's name by its version, which the job can pin.
+// fixSource replaces a snapshot's name by its version, which the job can pin. A folder's snapshot keeps its name, since its version may expire.
 func (s step) fixSource(change *varvepb.Change) error {
 	if sourceRef(change) == "" {
 		return nil
 	}
-	version, err := tree.Resolve(s.Rows, s.Header, sourceRef(change))
+	source, err := tree.Open(s.Rows, s.Header, sourceRef(change))
+	if source.Folder != "" {
+		return nil
+	}
+	version := source.Version
 	if from := change.GetCopy(); from != nil {
 		from.FromRef = names.VersionRef(version)
 	} else {
@@ -282,6 +286,7 @@ func (s step) addJobs(lease *pb.Lease, jobs []*pb.Job) {
 			t.Pinned = append(t.Pinned, source.Version)
 			s.tree.Pin(source.Version, false)
 		}
+		s.pinFolderFor(t, sourceRef(job.Change))
 		t.Jobs = append(t.Jobs, job)
 	}
 }
@@ -420,7 +425,7 @@ func (s step) workOnce() {
 	s.leases.Renew(lease, s.Header.LoggedMs)
 	p, job := s.planFor(lease, 1), t.Jobs[0]
 	trial := job.OnTrial
-	p.takesLost = job.Passed
+	p.takesLost, p.ofJob = job.Passed, true
 	var err error
 	if s.lacksRoom(job) {
 		err = ErrShortOfRoom()

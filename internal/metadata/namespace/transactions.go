@@ -81,6 +81,10 @@ func (s step) begin(begin *pb.Begin) *pb.Result {
 		begin.ReserveBytes = 0 // That may have taken the room.
 	}
 	base, err := s.baseOf(begin, firstRun)
+	folder := s.heldFolder(begin)
+	if folder != nil {
+		base, err = folder.Version, nil
+	}
 	uncapped, noRoom := s.leasing().MayReserve(begin.Holder, begin.ReserveBytes)
 	err = cmp.Or(err, CheckOptions(&varvepb.CommitOptions{Author: begin.Author}), noRoom)
 	if err != nil {
@@ -117,6 +121,9 @@ func (s step) begin(begin *pb.Begin) *pb.Result {
 	t.Upload = begin.Upload
 	if t.Upload != nil {
 		t.Base, t.Pinned = 0, nil // It may last for days, and needs no version.
+	} else if folder != nil {
+		t.Pinned = nil
+		s.pinFolderFor(t, begin.Ref)
 	} else {
 		s.tree.Pin(base, !readOnly)
 	}
@@ -294,6 +301,9 @@ func (s step) end(lease *pb.Lease, outcome *pb.TransactionOutcome) {
 	}
 	for i, version := range t.Pinned {
 		s.tree.Unpin(version, i == 0 && t.Kind != pb.Transaction_KIND_READ_ONLY)
+	}
+	for _, pin := range t.PinnedFolders {
+		s.tree.UnpinFolder(pin)
 	}
 	s.tree.AddCleanup(schema.NumberKey(schema.Holds, lease.Id))
 	s.tree.AddCleanup(schema.NumberKey(schema.Claims, lease.Id))

@@ -153,7 +153,7 @@ func (p *pass) trace(key []byte) {
 func (p *pass) snapshot(snapshot *pb.Snapshot) {
 	if !snapshot.Deleted {
 		p.counted.Snapshots++
-		p.add(bookPins, keyOf(tablePins, snapshot.Version), 1)
+		p.add(bookPins, pinKey(snapshot.Version, snapshot.Folder), 1)
 	}
 }
 
@@ -180,6 +180,7 @@ func (p *pass) kept(key []byte, dead *pb.Changed) {
 	if next, _ := slices.BinarySearch(p.pinned, since); next < len(p.pinned) && p.pinned[next] < death {
 		needed = true
 	}
+	needed = needed || p.folderKeeps(path, dead.Birth, death)
 	if !needed && !p.cleanupIsDue(key) {
 		p.fault("%s is kept, though no pin needs it, and no cleanup will let it go", describe(deadKey(path, death)))
 	}

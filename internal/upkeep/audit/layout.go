@@ -19,7 +19,9 @@ const (
 	tableLayouts             = 'L' // varints: scheme; for each disk in order, its node and twice its incarnation, plus 1 if faulty
 	tableMembers             = 'M' // the same, lane, pack
 	tablePlaces              = 'P'
+	tableFolderPins          = 'Q' // version, folder
 	tableRecodable           = 'R' // logged time, pack: its contents, while it waits to be re-coded
+	tableThinned             = 'T' // version
 	tableBlocks              = 'b' // hash
 	tableContents            = 'c' // pack
 	tableDeadFiles           = 'd' // path, NUL, version of death
@@ -76,13 +78,13 @@ func keyBytes(table byte) (least, most int) {
 		return afterNumber, packKeyBytes + 8
 	case tableSparse, tableRecodable:
 		return packKeyBytes + 8, packKeyBytes + 8
-	case tableLeases, tableStores, tableCleanups, tablePins:
+	case tableLeases, tableStores, tableCleanups, tablePins, tableThinned:
 		return afterNumber, afterNumber
 	case tableFiles, tableKeys, tableSnapshots, tableTransactionOutcomes, tableLayouts, tableForgotten:
 		return 2, math.MaxInt
 	case tableIntents, tableClaims, tableChanges, tableOutcomes, tableSlow, tableKeyAges, tableCalls:
 		return afterNumber, math.MaxInt
-	case tableVersions, tableTraces, tableKept, tableDeletions, tableLeaseIndex:
+	case tableVersions, tableTraces, tableKept, tableDeletions, tableLeaseIndex, tableFolderPins:
 		return afterNumber + 1, math.MaxInt
 	case tableDeadFiles:
 		return leastDeadKeyBytes, math.MaxInt
@@ -153,6 +155,8 @@ func describe(key []byte) string {
 		return fmt.Sprintf("lease %d", numberAt(key, 0))
 	case tableTraces:
 		return fmt.Sprintf("the change to %q in version %d", key[afterNumber:], numberAt(key, 0))
+	case tableFolderPins:
+		return fmt.Sprintf("the pin of %q in version %d", key[afterNumber:], numberAt(key, 0))
 	case tablePins:
 		return fmt.Sprintf("the pin of version %d", numberAt(key, 0))
 	}

@@ -48,7 +48,7 @@ func (b book) sides() (plus, minus string) {
 		bookDeaths:              {"rows that wait for expiry", "changes that expiry will find it by"},
 		bookKept:                {"rows that expiry has passed", "entries among the kept files"},
 		bookTraces:              {"creations that a diff from an older pin must find", "traces"},
-		bookPins:                {"snapshots and transactions", "counted in the pin"},
+		bookPins:                {"snapshots, transactions and kept hours", "counted in the pin"},
 		bookBases:               {"transactions based on it", "bases counted in the pin"},
 		bookIntents:             {"intents", "counted in its transaction"},
 		bookTransactionOutcomes: {"open transactions", "refs that lead to it"},

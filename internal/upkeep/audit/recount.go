@@ -33,6 +33,10 @@ type pass struct {
 	keptCleanups []*pb.Cleanup
 	// pinned are the versions that have pins, in order, and bases those that a transaction may commit from.
 	pinned, bases []uint64
+	// folderPins has the versions at which each folder is pinned, in order.
+	folderPins map[string][]uint64
+	// thinning is what the header should say of that.
+	thinning pb.Thinning
 	// slices are those of the pack that a block's row named last.
 	slicedKey, slices []byte
 }
@@ -111,6 +115,10 @@ func (p *pass) row(key []byte, cursor *tables.Cursor) {
 		p.pin(key, decode[pb.Pin](cursor))
 	case tableLeaseIndex:
 		p.take(bookLeaseIndex, key, 1)
+	case tableFolderPins:
+		p.folderPin(key, decode[pb.Pin](cursor))
+	case tableThinned:
+		p.thinned(key, decode[pb.Thinned](cursor))
 	case tableKept:
 		p.kept(key, decode[pb.Changed](cursor))
 	case tableDeletions:
@@ -190,6 +198,9 @@ func (p *pass) checkSums() {
 		{"lists of moved blocks", h.Moves, c.Moves},
 		{"rows of packs without blocks", h.VacantPacks, c.VacantPacks},
 		{"noted deletions", h.NotedDeletions, c.NotedDeletions},
+		{"thinned versions", h.Thinning.GetCount(), p.thinning.Count},
+		{"as its oldest hour's version", h.Thinning.GetFirstHourly().GetKept().GetVersion(), p.thinning.FirstHourly.GetKept().GetVersion()},
+		{"as its oldest day's version", h.Thinning.GetFirstDaily().GetKept().GetVersion(), p.thinning.FirstDaily.GetKept().GetVersion()},
 		{"snapshots", h.Snapshots, c.Snapshots},
 		{"cleanups", h.CleanupsMade - h.CleanupsDone, c.CleanupsMade},
 		{"retained versions", retainedVersions(h), p.versions},

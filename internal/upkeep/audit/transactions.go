@@ -28,7 +28,11 @@ func (p *pass) lease(key []byte, cursor *tables.Cursor) {
 	p.transactions[lease.Id] = true
 	p.add(bookTransactionOutcomes, append(bytes.Clone(key), t.Ref...), 1)
 	p.take(bookIntents, key, t.Intents)
-	if t.Upload == nil && (len(t.Pinned) == 0 || t.Pinned[0] != t.Base) {
+	for _, pin := range t.PinnedFolders {
+		p.add(bookPins, pinKey(pin.Version, pin.Folder), 1)
+	}
+	holdsFolder := t.Kind == pb.Transaction_KIND_READ_ONLY && len(t.PinnedFolders) > 0 && t.PinnedFolders[0].Version == t.Base
+	if t.Upload == nil && !holdsFolder && (len(t.Pinned) == 0 || t.Pinned[0] != t.Base) {
 		p.fault("%s does not pin its base", describe(key))
 	}
 	for _, version := range t.Pinned {

@@ -36,7 +36,10 @@ def revert(client: Reading, at: Address, message: str, author: str, key: str) ->
                 return commit([Delete("nothing", if_version=_NO_VERSION)], "", _NO_VERSION)
         except Unknown:
             raise Unavailable("the namespace did not say whether the key has been used; nothing was applied") from None
-    version, head = client._base(at), replace(at, ref="")
+    named = client._ask(at, "List", {"ref": at.ref, "prefix": "/"})
+    if named.get("folder"):
+        raise Invalid(f"{at.ref} is a snapshot of one folder, and so names no commit; roll back to it instead")
+    version, head = int(named["at"]), replace(at, ref="")
     before, after = head.pin(max(version, 1) - 1), head.pin(version)
     if version >= _SECOND_ERA:
         before = replace(head, ref=f"v{version}~1")

@@ -12,11 +12,12 @@ from ._leases import begin
 from ._publish import commit_options
 from ._reading import Where
 from ._session import Message, Session
+from ._usage import measure_history
 from ._watch import Watch
 from .address import Address
 from .config import Config
 from .errors import Conflict, Invalid, NoSuchFile
-from .records import Namespace, Outcome, Snapshot
+from .records import HistoryUsage, Namespace, Outcome, Snapshot
 from .sharing import Sharing
 from .transactions import OnConflict, Transaction
 
@@ -129,13 +130,22 @@ class Client(Sharing):
     # Snapshots
 
     def create_snapshot(self, address: Where, name: str) -> Outcome:
-        """Names the address's version for ever. The same name for the same version succeeds again, as a replay."""
-        at = _whole(address)
-        request = {"namespace": at.namespace, "ref": at.ref, "name": name}
+        """Names the address's version for ever. The same name for the same version succeeds again, as a replay.
+
+        With a folder, such as "tiles/2027/06/", the snapshot has and keeps only that.
+        """
+        at = Address.parse(address)
+        if at != at.as_folder():
+            raise Invalid(f"a snapshot is of a namespace or of a folder; for a folder write {at}/")
+        request = {"namespace": at.namespace, "ref": at.ref, "name": name, **({"folder": at.path} if at.path else {})}
         advice = "it is safe to repeat: the same name for the same version succeeds"
         return Outcome._decode(
             self._session.write(at.namespace, "CreateSnapshot", lambda id: {**request, "request_id": id}, advice)
         )
+
+    def history_usage(self, address: Where) -> HistoryUsage:
+        """Adds up the files of a folder that only older versions have, by what keeps them. It goes through all kept changes."""
+        return measure_history(self._session, Address.parse(address))
 
     def delete_snapshot(self, namespace: str, name: str) -> None:
         """Lets its version expire like any other. The name stays taken."""
@@ -186,5 +196,5 @@ class Client(Sharing):
 
 def _whole(address: Where) -> Address:
     if (at := Address.parse(address)).path:
-        raise Invalid(f"{at} has a path, but a transaction, a branch or a snapshot is of a whole namespace")
+        raise Invalid(f"{at} has a path, but a transaction or a branch is of a whole namespace")
     return at

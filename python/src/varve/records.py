@@ -1,7 +1,7 @@
 """What the cluster answers with. Times are by a wall clock, for people, and decide nothing."""
 
 from collections.abc import Mapping
-from dataclasses import dataclass, field, fields
+from dataclasses import MISSING, dataclass, field, fields
 from datetime import UTC, datetime
 from typing import Any, TypeVar
 
@@ -33,7 +33,7 @@ class _Record:
         for part in fields(cls):
             if part.type == datetime | None:
                 values[part.name] = _time_at(int(message.get(part.name + "_unix_ms", message.get("unix_ms", 0))))
-            else:
+            elif part.name in message or part.default is MISSING:  # An older gateway lacks the newer fields.
                 values[part.name] = int(message[part.name]) if part.type is int else message[part.name]
         return cls(**values)
 
@@ -99,6 +99,8 @@ class Namespace(_Record):
     quota_bytes: int = 0
     #: The part of the staged bytes in jobs that have gone beyond the cap on those.
     uncapped_bytes: int = 0
+    #: How many versions before the oldest are kept as the last of their hour or day.
+    thinned_versions: int = 0
 
     @classmethod
     def _decode(cls, message: Mapping[str, Any]) -> "Namespace":
@@ -112,6 +114,8 @@ class Snapshot(_Record):
     name: str
     version: int
     created: datetime | None
+    #: Set if it has only this folder of the version.
+    folder: str = ""
 
 
 @dataclass(frozen=True)
@@ -149,6 +153,10 @@ class LogEntry(_Record):
     changes: int
     #: In a file's log: "written" or "deleted".
     action: str
+    #: The commits between this version and the kept one before it are gone, and the path may have changed in any of those.
+    thinned: bool = False
+    #: In a file's log, if the version that wrote it has been thinned out: a kept one that has it.
+    kept_in: int = 0
 
 
 @dataclass(frozen=True)
@@ -164,3 +172,31 @@ class Difference(_Record):
     @classmethod
     def _decode(cls, message: Mapping[str, Any]) -> "Difference":
         return super()._decode({"same_bytes": False, **message})
+
+
+@dataclass(frozen=True)
+class FolderHistory:
+    """The files that only older versions have. Each counts under the first of these that keeps it."""
+
+    files: int
+    snapshot_bytes: int
+    #: By keep_versions or keep_for_ms, or since nothing expires.
+    retained_bytes: int
+    #: By keep_hourly_ms or keep_daily_ms.
+    thinned_bytes: int
+    #: By branches and open transactions, or until collection comes to them.
+    other_bytes: int
+
+
+@dataclass(frozen=True)
+class SnapshotHistory:
+    #: What the snapshot has and the newest version has not, and the part of that which no other snapshot has.
+    bytes: int
+    own_bytes: int
+
+
+@dataclass(frozen=True)
+class HistoryUsage:
+    #: Those just under the folder that was asked for, and that itself for the files which lie in it.
+    folders: Mapping[str, FolderHistory]
+    snapshots: Mapping[str, SnapshotHistory]

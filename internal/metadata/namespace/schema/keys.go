@@ -52,9 +52,11 @@ const (
 	Holds               = 'h' // lease, hash → Mark: a reference to the block
 
 	// Collection.
-	Pins     = 'r' // version → Pin
-	Kept     = 'x' // version of death, path → Changed, for each dead file or tombstone that is kept for a pin
-	Cleanups = 'q' // number → Cleanup
+	Pins       = 'r' // version → Pin
+	Thinned    = 'T' // version → Thinned, for each that has a pin as the last of its hour
+	FolderPins = 'Q' // version, folder → Pin, with only its count
+	Kept       = 'x' // version of death, path → Changed, for each dead file or tombstone that is kept for a pin
+	Cleanups   = 'q' // number → Cleanup
 
 	// Requests.
 	Outcomes     = 'o' // span of birth, entry → Outcomes

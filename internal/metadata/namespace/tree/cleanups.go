@@ -18,9 +18,9 @@ func ExpiryDueMs(h *pb.Header) uint64 {
 		h.Oldest > h.Origin && !bytes.Equal(h.UntracedTo, firstUsefulTrace(h)):
 		return 0
 	case h.Oldest < expiryLimit(h):
-		return h.NextExpiryMs
+		return min(h.NextExpiryMs, thinningDueMs(h))
 	}
-	return schema.Never
+	return thinningDueMs(h)
 }
 
 // sweep visits a piece's worth of the rows between two keys, and returns where to go on.

@@ -70,6 +70,7 @@ func CountOlder(h *pb.Header) uint64 {
 func (s *Step) Expire() {
 	h := s.Header
 	s.raiseOldest()
+	s.dropThinned()
 	if h.Oldest == h.Origin || foldsSkipped(h) {
 		return
 	}
@@ -95,12 +96,13 @@ func (s *Step) forget(from, to []byte) []byte {
 // raiseOldest counts a version's age from when the next took its place, so that any moment within the period can be read.
 func (s *Step) raiseOldest() {
 	h, limit := s.Header, expiryLimit(s.Header)
-	if h.Settings.GetKeepForMs() == 0 {
+	if h.Settings.GetKeepForMs() == 0 && !s.thins() {
 		h.Oldest = max(h.Oldest, limit)
 	}
 	if h.Oldest >= limit || h.NextExpiryMs > h.LoggedMs {
 		return
 	}
+	thinner := s.newThinner()
 	b, rows := s.Budget(), s.Rows.Scan(historyAfterOldest(h), tables.After(schema.TableKey(schema.Versions)))
 	defer rows.Close()
 	for rows.Valid() {
@@ -108,7 +110,11 @@ func (s *Step) raiseOldest() {
 		if h.NextExpiryMs > h.LoggedMs {
 			return
 		}
-		h.Oldest = min(limit, schema.NumberOf(rows.Key()))
+		oldest := min(limit, schema.NumberOf(rows.Key()))
+		if thinner != nil {
+			thinner.thinUpTo(rows, oldest)
+		}
+		h.Oldest = oldest
 		if h.Oldest == limit || b.Spent() {
 			return
 		}
@@ -161,7 +167,7 @@ func (s *Step) dispose(death uint64, dead *pb.Changed, kept bool) {
 		row.Path = ""
 		s.Batch.Put(schema.NumberTextKey(schema.Kept, death, path), row)
 	}
-	if s.pins.covers(dead.Birth, death) {
+	if s.pins.keeps(path, dead.Birth, death) {
 		if !kept {
 			keep(dead)
 		}
@@ -191,7 +197,7 @@ func (s *Step) dispose(death uint64, dead *pb.Changed, kept bool) {
 func (s *Step) disposeInline(death uint64, changed *pb.Changed) {
 	file := s.Arena.Files.New()
 	s.Rows.Fail(s.Arena.Unmarshal(file, changed.File))
-	if !s.pins.covers(file.Birth, death) {
+	if !s.pins.keeps(changed.Path, file.Birth, death) {
 		s.Header.HistoricalBytes -= file.Size
 		s.blocks.Release(file)
 		return

@@ -22,9 +22,9 @@ const (
 // Log lists commits, newest first.
 func (t Tree) Log(q *pb.Log) (*varvepb.LogResponse, error) {
 	t.Versions = &VersionReader{Rows: t.Rows}
-	path, check, entryAt := q.GetPath(), names.CheckFolder, t.folderEntry
+	path, check, entryAt, thinnedAt := q.GetPath(), names.CheckFolder, t.folderEntry, t.thinnedFolderEntry
 	if path != "" && !strings.HasSuffix(path, "/") {
-		check, entryAt = names.CheckPath, t.fileEntry
+		check, entryAt, thinnedAt = names.CheckPath, t.fileEntry, t.thinnedFileEntry
 	}
 	if err := check(path); err != nil {
 		return nil, err
@@ -32,23 +32,42 @@ func (t Tree) Log(q *pb.Log) (*varvepb.LogResponse, error) {
 	const maxLogPageBytes = 256 << 10 // JSON can make six times as much of it.
 	bytes := 0
 	page, limit := &varvepb.LogResponse{}, min(cmp.Or(int(q.GetLimit()), defaultPageEntries), maxPageEntries)
-	first := schema.VersionsBack(t.Header, min(t.Version, cmp.Or(q.GetFrom(), t.Version)), 0)
-	for version := first; version > t.Header.Origin && (version >= t.Header.Oldest || version == t.Version); {
+	if t.Folder != "" {
+		return t.logOfFolder(path), nil
+	}
+	first := t.ReadableUpTo(schema.VersionsBack(t.Header, min(t.Version, cmp.Or(q.GetFrom(), t.Version)), 0))
+	for version := first; version > t.Header.Origin; version = t.ReadableUpTo(version) {
 		if len(page.Entries) == limit || bytes > maxLogPageBytes && t.Header.Level >= level.Two || schema.PageIsSpent(t.Rows) && version != first {
 			page.Next = version
 			break
 		}
 		var entry *varvepb.LogEntry
 		asked := version
-		entry, version = entryAt(path, version)
+		isThinned := t.Header.Thinning != nil && asked < t.Header.Oldest
+		if isThinned {
+			entry, version = thinnedAt(path, asked)
+		} else {
+			entry, version = entryAt(path, asked)
+		}
 		if entry == nil && version < t.Header.Oldest && asked >= t.Header.Oldest {
 			entry = t.untoldDeletion()
+			if entry == nil && t.Header.Thinning != nil { // The commits since the last kept version may have changed the path.
+				entry, version = thinnedAt(path, t.Header.Oldest)
+			}
 		}
 		if entry != nil {
 			page.Entries, bytes = append(page.Entries, entry), bytes+entry.SizeVT()
 		}
 	}
 	return page, nil
+}
+
+// ReadableUpTo returns the version with which this tree's history goes on from one, or 0.
+func (t Tree) ReadableUpTo(version uint64) uint64 {
+	if version >= t.Header.Oldest || version == t.Version {
+		return version
+	}
+	return KeptUpTo(t.Rows, t.Header, version)
 }
 
 // ReadVersion is nil for one that retention has passed.

@@ -14,6 +14,8 @@ import (
 type Pins struct {
 	// Every base is also among the versions, and so is each that is pinned only to be read, as by a snapshot.
 	versions, bases, read sets.Ordered
+	// folders has the versions at which each is pinned by itself.
+	folders map[string]*sets.Ordered
 }
 
 // LoadPins resumes from the rows.
@@ -25,6 +27,7 @@ func LoadPins(rows *tables.Reader) (p Pins) {
 		cursor.Read(pin)
 		p.note(schema.NumberOf(cursor.Key()), pin)
 	}
+	rows.Uncounted(func() { p.loadFolders(rows) })
 	return p
 }
 

@@ -2,6 +2,7 @@ package tree
 
 import (
 	"cmp"
+	"fmt"
 	"sort"
 	"strings"
 	"time"
@@ -14,7 +15,7 @@ import (
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
-// Resolve returns the retained version that a ref names.
+// Resolve returns the retained version that a ref names. It refuses a folder's snapshot, which is no whole version; Open takes those too.
 func Resolve(rows *tables.Reader, h *pb.Header, text string) (uint64, error) {
 	ref, err := names.ParseRef(text)
 	if ref.Dated && h.Level >= level.One {
@@ -34,6 +35,9 @@ func Resolve(rows *tables.Reader, h *pb.Header, text string) (uint64, error) {
 		var snapshot *pb.Snapshot
 		snapshot, err = ReadSnapshot(rows, ref.Snapshot)
 		version = snapshot.GetVersion()
+		if snapshot.GetFolder() != "" {
+			err = errOnlyFolder(ref.Snapshot, snapshot)
+		}
 	case ref.Dated:
 		version, err = LastMadeBy(rows, h, ref.UnixMs)
 	case ref.Numbered:
@@ -52,6 +56,9 @@ func Resolve(rows *tables.Reader, h *pb.Header, text string) (uint64, error) {
 	}
 	version = schema.VersionsBack(h, version, ref.Back)
 	if version < h.Oldest && !rows.Get(schema.NumberKey(schema.Pins, version), &pb.Pin{}) {
+		if h.Thinning != nil {
+			return 0, errThinnedOut(rows, h, fmt.Sprint("version ", version), version)
+		}
 		return 0, errs.New(errs.NotFound, "version %d has expired: versions are kept from %d on", version, h.Oldest)
 	}
 	return version, nil
@@ -63,7 +70,7 @@ func firstCommit(h *pb.Header) uint64 { return max(h.Oldest, schema.VersionAfter
 // HeaderAt lets resolve say what a ref named at an earlier head. It may fail if versions have expired since.
 func HeaderAt(h *pb.Header, head uint64) *pb.Header {
 	head = schema.VersionsBack(h, max(min(head, h.Head), h.Origin), 0)
-	return &pb.Header{Head: head, Origin: h.Origin, Oldest: h.Oldest, LastSetback: h.LastSetback, Level: h.Level, Gaps: h.Gaps}
+	return &pb.Header{Head: head, Origin: h.Origin, Oldest: h.Oldest, LastSetback: h.LastSetback, Level: h.Level, Gaps: h.Gaps, Thinning: h.Thinning}
 }
 
 // LastMadeBy finds the newest version whose time is not after the moment. Times come from wall clocks, and rise except at setbacks.
@@ -80,8 +87,10 @@ func LastMadeBy(rows *tables.Reader, h *pb.Header, unixMs int64) (uint64, error)
 	}
 	nth := func(i int) uint64 { return schema.VersionAt(h, schema.OrdinalOf(h, first)+uint64(i)) }
 	made := sort.Search(int(schema.OrdinalOf(h, h.Head)+1-schema.OrdinalOf(h, first)), func(i int) bool { return versions.Read(nth(i)).GetUnixMs() > unixMs })
-	if made == 0 {
-		return 0, errs.New(errs.NotFound, "no version that is kept had been made by %s", time.UnixMilli(unixMs).UTC().Format(time.RFC3339))
+	if made == 0 && h.Thinning != nil {
+		return thinnedAt(rows, h, unixMs)
+	} else if made == 0 {
+		return 0, errs.New(errs.NotFound, "no version that is kept had been made by %s", formatMoment(unixMs))
 	}
 	return nth(made - 1), nil
 }

@@ -7,6 +7,8 @@
 //	change, versions         what a commit writes
 //	dead_files, deletions    where a file lies once it is overwritten or deleted
 //	pins, expiry, cleanups   what keeps a version, and what follows when nothing does
+//	thinning, thinned_reads  the last version of each hour and day
+//	folders                  the snapshot of one folder
 //
 // It promises that a version reads the same for as long as retention or a pin keeps it, and that a dead file's blocks are released
 // once, when no such version has it. Expiry costs what the expired commits changed, whatever the size of the tree.

@@ -2,6 +2,7 @@ package tree
 
 import (
 	"math"
+	"strings"
 
 	"github.com/tidewater-imaging/varve/internal/base/arena"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
@@ -23,6 +24,8 @@ type Tree struct {
 	Rows    *tables.Reader
 	Header  *pb.Header
 	Version uint64
+	// Folder is set for a folder's snapshot. The tree then has no path outside that.
+	Folder string
 	// Layers has the topmost first.
 	Layers []Layer
 	// WithTombstones makes a walk visit every dead file, since no list of changes names those of expired versions.
@@ -55,6 +58,9 @@ func At(rows *tables.Reader, h *pb.Header, version uint64) Tree {
 // Of returns a transaction's own writes over its base.
 func Of(rows *tables.Reader, h *pb.Header, lease *pb.Lease) Tree {
 	t := At(rows, h, lease.Transaction.Base)
+	if held := lease.Transaction; held.Kind == pb.Transaction_KIND_READ_ONLY && len(held.PinnedFolders) > 0 {
+		t.Folder = held.PinnedFolders[0].Folder
+	}
 	t.Layers = append([]Layer{{Lease: lease.Id, Birth: Unborn}}, t.Layers...)
 	return t
 }
@@ -107,6 +113,9 @@ func (t Tree) Intent(path string) (*pb.Intent, Layer) {
 
 // File returns what is at a path, or nil.
 func (t Tree) File(path string) *pb.File {
+	if !strings.HasPrefix(path, t.Folder) {
+		return nil
+	}
 	if intent, l := t.Intent(path); intent != nil {
 		return l.File(intent)
 	}

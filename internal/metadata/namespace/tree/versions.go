@@ -164,7 +164,28 @@ type changeReader struct {
 }
 
 // Numbers of fields in rows.proto.
-const fieldLoggedMs, fieldVersions, fieldListed = 1, 2, 8
+const fieldLoggedMs, fieldVersions, fieldUnixMs, fieldListed = 1, 2, 1, 8
+
+// timesIn yields the versions of the row of history under a cursor, with their wall-clock times. The rows may be written meanwhile.
+func timesIn(rows *tables.Reader, history *tables.Cursor) iter.Seq2[uint64, int64] {
+	var room [maxRowVersions]int64
+	r, times := &changeReader{rows: rows}, room[:0]
+	for encoded := range r.repeated(history.Value(), fieldVersions) {
+		f, unixMs := schema.Fields{Rest: encoded}, int64(0)
+		if f.Next() && f.Number == fieldUnixMs { // It comes first, unless it is 0.
+			unixMs = int64(f.Value)
+		}
+		times = append(times, unixMs)
+	}
+	first := schema.NumberOf(history.Key()) + 1 - uint64(len(times))
+	return func(yield func(uint64, int64) bool) {
+		for i, unixMs := range times {
+			if !yield(first+uint64(i), unixMs) {
+				return
+			}
+		}
+	}
+}
 
 // yieldHistory takes the row that ends with a version, and reports whether it came to its end.
 func (r *changeReader) yieldHistory(row []byte, version uint64, yield func(uint64, *pb.Changed) bool) bool {

@@ -30,6 +30,7 @@ type Walk struct {
 
 // Walk begins at a path. The caller must close it.
 func (t Tree) Walk(prefix, from string) *Walk {
+	prefix = t.confine(prefix)
 	w := &Walk{Tree: t, prefix: prefix}
 	scan := func(key func(string) []byte) *tables.Cursor {
 		return t.Rows.Scan(key(max(prefix, from)), tables.After(key(prefix)))
@@ -200,6 +201,7 @@ func (t Tree) changedPaths(after, upTo uint64, prefix, from string) (paths []str
 // file of each, for as long as visit returns true. Its cost follows the changes between them if those
 // are few, and otherwise the size of the trees.
 func Compare(a, b Tree, prefix, from string, visit func(path string, inA, inB *pb.File) bool) {
+	prefix = a.confine(b.confine(prefix)) // What one of them cannot see is not known to differ.
 	paths, few := differing(a, b, prefix, from)
 	for _, path := range paths {
 		if !visit(path, a.File(path), b.File(path)) {
@@ -226,6 +228,9 @@ func WalkBoth(a, b Tree, prefix, from string, visit func(path string, inA, inB *
 
 // differing returns the paths that have changed between two trees' versions or have an intent in either.
 func differing(a, b Tree, prefix, from string) (paths []string, few bool) {
+	if a.lacksTraces() || b.lacksTraces() {
+		return nil, false
+	}
 	after, upTo := min(a.Version, b.Version), max(a.Version, b.Version)
 	changed, few := a.changedPaths(after, upTo, prefix, from)
 	if !few {
@@ -265,7 +270,7 @@ func sameBytes(a, b *pb.File) bool {
 
 // WalkAllPaths also visits the paths that have only dead files.
 func (t Tree) WalkAllPaths(prefix, from string) *Walk {
-	t.WithTombstones = true
+	t.WithTombstones, prefix = true, t.confine(prefix)
 	w := t.Walk(prefix, from)
 	if w.dead == nil {
 		w.dead = t.Rows.Scan(schema.TextKey(schema.DeadFiles, prefix), tables.After(schema.TextKey(schema.DeadFiles, prefix)))
