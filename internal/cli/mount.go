@@ -5,7 +5,9 @@ import (
 	"io/fs"
 	"log"
 	"os"
+	"os/signal"
 	"path/filepath"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -69,6 +71,12 @@ func (a *app) mountConfig(address, cacheDir string, cacheBytes *int64) (mount.Co
 func (a *app) serveMount(ctx context.Context, config mount.Config) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
+	if !signal.Ignored(syscall.SIGHUP) {
+		// A terminal that closes would otherwise leave the folder mounted, with nobody to serve it.
+		var release func()
+		ctx, release = signal.NotifyContext(ctx, syscall.SIGHUP)
+		defer release()
+	}
 	m, err := mount.Start(ctx, config)
 	if err != nil {
 		return err

@@ -1,0 +1,13 @@
+# 422. Reading from Python
+
+**The problem.** From 20 ms away, fsspec streamed at 39 MB/s, since it asked for each MiB by itself, and `cat_ranges` waited for each range in turn. `client.open` had the opposite fault:
+it asked for all the rest at each seek, so the next seek had to drop the connection, and took 15 ms.
+
+**One stream for both.** After a hop it asks for what the caller wants. Each request that follows on is eight times what has been read since, and from 4 MiB all the rest. A short hop forwards reads past, and a short rest is drained, so that the connection is kept.
+A small read of a large file through fsspec fetches 128 KiB, and no longer 1 MiB. Several streams at once for one file were not built: Python's TLS takes the interpreter's lock for each 16 KiB.
+
+**`cat_ranges`** settles versions on the caller's thread, and fetches on 32. It was then bound by the interpreter, where half of a request's cost was `http.client` reading the reply's head as an e-mail's.
+The usual head is now read directly, which took 500 ranges from 0.67 to 0.83 s down to 0.49 to 0.55, on a crowded machine. Ranges that lie close together are not joined.
+
+**Writes.** Only `upload` and fsspec skipped stored blocks, and only from 32 MiB. Now every write of 4 MiB does. New data pays a first reading, on four threads, and three questions.
+
