@@ -142,10 +142,18 @@ func notaryClauses() []clause {
 // sumClauses are those of confirming a result by another voter's sum. No simulated fault spoils rows under a good checksum.
 func sumClauses() []clause {
 	const file, waits = "crosscheck.go", "TestAResultWaitsForASumAndOneThatWasLostIsAskedFor"
+	const replaced = "TestEntriesThatWereAppliedAheadAndAreReplacedLeaveNoTrace"
 	return []clause{
 		without("answer-without-a-sum", waits, file, "!p.checked ||", "true ||"),
 		without("never-ask-for-a-lost-sum", waits, file, "l.ticks%askTicks != 0", "true"),
 		without("take-any-sum", "TestAResultNeedsOneVoterThatAgrees", file, "own.sum == o.sum", "true"),
+		without("take-any-terms-sum", "TestASumOfAnotherTermsEntryConfirmsNothing", file, " || r.term != sums.AheadInTerm", ""),
+		without("keep-sums-past-a-term", "TestALeaderThatStepsDownForgetsTheSumsOfItsUncommittedEntries", "replica.go", "\tr.checks.forgetAhead()\n", ""),
+		without("commit-what-was-replaced", replaced, "ahead.go", " || committed[i].GetTerm() != e.term", ""),
+		without("keep-a-machine-that-was-ahead", replaced, "ahead.go", "r.machine = machine", "_ = machine"),
+		without("commit-ahead", "TestWhatIsAppliedAheadIsNeitherReadNorAnsweredNorKeptUntilItIsNoted", "ahead.go",
+			"break\n\t\t}\n\t}\n\treturn nil", "break\n\t\t}\n\t}\n\treturn batch.Commit()"),
+		without("go-ahead-below-level-3", "TestNothingGoesAheadBelowLevel3", "ahead.go", " && r.host.config.AtLevelThree()", ""),
 		without("take-a-copys-sum", "TestACopyOfRowsThatAreInDoubtConfirmsNothing", file, "|| dependent", "§ && false"),
 	}
 }

@@ -478,7 +478,9 @@ type Sums struct {
 	// Its rows have differed from another's, and no majority has since agreed with them.
 	InDoubt bool `protobuf:"varint,5,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
 	// The sender only asks for the receiver's.
-	Asks          bool `protobuf:"varint,6,opt,name=asks,proto3" json:"asks,omitempty"`
+	Asks bool `protobuf:"varint,6,opt,name=asks,proto3" json:"asks,omitempty"`
+	// If set, the entries are of this term, and may never be committed. Only its leader may go by the sums.
+	AheadInTerm   uint64 `protobuf:"varint,100,opt,name=ahead_in_term,json=aheadInTerm,proto3" json:"ahead_in_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -553,6 +555,13 @@ func (x *Sums) GetAsks() bool {
 		return x.Asks
 	}
 	return false
+}
+
+func (x *Sums) GetAheadInTerm() uint64 {
+	if x != nil {
+		return x.AheadInTerm
+	}
+	return 0
 }
 
 // Probe is how a replica in recovery asks another what it may have forgotten.
@@ -2083,14 +2092,15 @@ const file_consensuspb_consensus_proto_rawDesc = "" +
 	"\x04sums\x18\x11 \x01(\v2\x15.varve.consensus.SumsR\x04sums\x12,\n" +
 	"\x05probe\x18\x1e \x01(\v2\x16.varve.consensus.ProbeR\x05probe\x12/\n" +
 	"\x06answer\x18\x1f \x01(\v2\x17.varve.consensus.AnswerR\x06answer\x12.\n" +
-	"\x06starts\x18K \x03(\v2\x16.varve.consensus.StartR\x06starts\"\x91\x01\n" +
+	"\x06starts\x18K \x03(\v2\x16.varve.consensus.StartR\x06starts\"\xb5\x01\n" +
 	"\x04Sums\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x04R\x04last\x12\x18\n" +
 	"\atriples\x18\x03 \x03(\x06R\atriples\x12\x16\n" +
 	"\x06origin\x18\x04 \x01(\x06R\x06origin\x12\x19\n" +
 	"\bin_doubt\x18\x05 \x01(\bR\ainDoubt\x12\x12\n" +
-	"\x04asks\x18\x06 \x01(\bR\x04asks\"e\n" +
+	"\x04asks\x18\x06 \x01(\bR\x04asks\x12\"\n" +
+	"\rahead_in_term\x18d \x01(\x04R\vaheadInTerm\"e\n" +
 	"\x05Probe\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04plea\x18\x02 \x01(\bR\x04plea\x122\n" +

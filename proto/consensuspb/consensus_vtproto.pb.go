@@ -158,6 +158,7 @@ func (m *Sums) CloneVT() *Sums {
 	r.Origin = m.Origin
 	r.InDoubt = m.InDoubt
 	r.Asks = m.Asks
+	r.AheadInTerm = m.AheadInTerm
 	if rhs := m.Triples; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1126,6 +1127,13 @@ func (m *Sums) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AheadInTerm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AheadInTerm))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.Asks {
 		i--
@@ -2805,6 +2813,9 @@ func (m *Sums) SizeVT() (n int) {
 	if m.Asks {
 		n += 2
 	}
+	if m.AheadInTerm != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AheadInTerm))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4466,6 +4477,25 @@ func (m *Sums) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Asks = bool(v != 0)
+		case 100:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AheadInTerm", wireType)
+			}
+			m.AheadInTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AheadInTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -29,24 +29,47 @@ const maxWrittenBytes = 8 << 20
 // appliers is the queue of a pool of goroutines that take turns at the replicas with committed entries.
 // Raft hands out only entries that this node has synced, so the tables are never ahead of the log.
 type appliers struct {
-	mu     sync.Mutex
-	ready  sync.Cond
-	queue  []*replica // each at most once, and not while it is being applied
-	closed bool
+	mu    sync.Mutex
+	ready sync.Cond
+	queue []*replica // each at most once, and not while it is being applied
+	// aheadQueue has those with entries that are not committed yet, which wait for all others.
+	aheadQueue []*replica
+	closed     bool
 	// added counts the replicas that this turn of the loop has queued.
 	added, working int
+	// hasSums says that the loop has not been woken for some sums of entries that were applied ahead.
+	workingAhead int
+	hasSums      bool
 	// reminder runs while the loop has not been woken for some outcome.
 	reminder *time.Timer
 	unheard  atomic.Bool
+}
+
+// applyWork is what a replica has for the appliers. It is under appliers.mu.
+type applyWork struct {
+	toApply []*raftpb.Message
+	// upcoming are the log's last entries, which may not be committed yet. tellsAhead says that their sums go to a leader.
+	upcoming               []*raftpb.Entry
+	wantsAhead, tellsAhead bool
+	// taken says that an applier has the replica. No other gets it meanwhile.
+	queued, queuedAhead, taken bool
 }
 
 func (a *appliers) add(r *replica, request *raftpb.Message) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	r.toApply = append(r.toApply, request)
-	if !r.scheduled {
-		r.scheduled = true
-		a.queue, a.added = append(a.queue, r), a.added+1
+	a.schedule(r)
+}
+
+// schedule needs the lock.
+func (a *appliers) schedule(r *replica) {
+	switch {
+	case r.taken || r.queued:
+	case len(r.toApply) > 0:
+		r.queued, a.queue, a.added = true, append(a.queue, r), a.added+1
+	case r.wantsAhead && !r.queuedAhead:
+		r.queuedAhead, a.aheadQueue, a.added = true, append(a.aheadQueue, r), a.added+1
 	}
 }
 
@@ -56,7 +79,7 @@ func (a *appliers) wake() {
 	const batchesPerApplier, mostAtOnce = 12, 3
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	for range min(len(a.queue), 1+a.added/batchesPerApplier, mostAtOnce) {
+	for range min(len(a.queue)+len(a.aheadQueue), 1+a.added/batchesPerApplier, mostAtOnce) {
 		a.ready.Signal()
 	}
 	a.added = 0
@@ -77,29 +100,51 @@ func (a *appliers) endBatch(loop chan struct{}) (waiting bool) {
 	case !a.unheard.Swap(true):
 		a.reminder = time.AfterFunc(maxUnheard, func() { a.unheard.Store(false); signal(loop) })
 	}
-	return len(a.queue) > 0
+	return len(a.queue)+len(a.aheadQueue) > 0
 }
 
-// next gives back the replica that the caller had, if any, and waits for another. It returns nil at the end.
-func (a *appliers) next(previous *replica, spare []*raftpb.Message) (r *replica, work []*raftpb.Message) {
+// endAhead is endBatch for entries that were applied ahead.
+func (a *appliers) endAhead(loop chan struct{}, hasSums bool) (waiting bool) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.workingAhead--
+	a.hasSums = a.hasSums || hasSums
+	if a.hasSums && a.workingAhead+len(a.aheadQueue) == 0 {
+		a.hasSums = false
+		signal(loop)
+	}
+	return len(a.queue)+len(a.aheadQueue) > 0
+}
+
+// next gives back the replica that the caller had, if any, and waits for another. It returns no requests for one that is to go ahead,
+// and no replica at the end.
+func (a *appliers) next(previous *replica, spare []*raftpb.Message) (r *replica, requests []*raftpb.Message) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if previous != nil {
-		previous.scheduled = len(previous.toApply) > 0
-		if previous.scheduled {
-			a.queue = append(a.queue, previous)
+		previous.taken = false
+		a.schedule(previous)
+	}
+	for spare = slices.Delete(spare, 0, len(spare)); !a.closed; {
+		switch {
+		case len(a.queue) > 0:
+			r, a.working = a.queue[0], a.working+1
+			a.queue = dropFirst(a.queue)
+			r.queued, r.taken, r.wantsAhead = false, true, false
+			requests, r.toApply = r.toApply, spare
+			return r, requests
+		case len(a.aheadQueue) > 0:
+			r = a.aheadQueue[0]
+			r.queuedAhead, a.aheadQueue = false, dropFirst(a.aheadQueue)
+			if r.wantsAhead && !r.taken {
+				r.taken, r.wantsAhead, a.workingAhead = true, false, a.workingAhead+1
+				return r, spare
+			}
+		default:
+			a.ready.Wait()
 		}
 	}
-	for len(a.queue) == 0 && !a.closed {
-		a.ready.Wait()
-	}
-	if a.closed {
-		return nil, nil
-	}
-	r, a.working = a.queue[0], a.working+1
-	a.queue = dropFirst(a.queue)
-	work, r.toApply = r.toApply, slices.Delete(spare, 0, len(spare))
-	return r, work
+	return nil, nil
 }
 
 func (a *appliers) close() {
@@ -114,10 +159,15 @@ func (h *Host) applyLoop() {
 	var unaided time.Duration
 	for r, work := h.appliers.next(nil, nil); r != nil; r, work = h.appliers.next(r, work) {
 		began := time.Now()
-		r.apply(work)
+		var waiting bool
+		if len(work) > 0 {
+			r.apply(work)
+			waiting = h.appliers.endBatch(h.inbox.wake)
+		} else {
+			waiting = h.appliers.endAhead(h.inbox.wake, r.applyAhead())
+		}
 		took := time.Since(began)
 		h.unflushedWork.Add(int64(took))
-		waiting := h.appliers.endBatch(h.inbox.wake)
 		unaided += took
 		if !waiting {
 			unaided = 0
@@ -170,6 +220,7 @@ func (r *replica) apply(work []*raftpb.Message) {
 		o.entries = o.entries[n:]
 	}
 	r.run(o)
+	r.resumeAhead()
 }
 
 // run applies entries in as many batches as their writes need.
@@ -188,8 +239,7 @@ func (r *replica) runBatch(o *outcome) (rest *outcome) {
 		return nil
 	}
 	if err := recovered(func() error { return r.applyBatch(o) }); err != nil {
-		r.machine = nil
-		r.host.inbox.post(func() { r.stop(r.refusal(err)) })
+		r.failApplying(err)
 		return nil
 	}
 	r.rows = o.rows
@@ -204,7 +254,24 @@ func (r *replica) runBatch(o *outcome) (rest *outcome) {
 	return rest
 }
 
+func (r *replica) failApplying(err error) {
+	r.machine = nil
+	r.host.inbox.post(func() { r.stop(r.refusal(err)) })
+}
+
+func (r *replica) applyCommand(batch *tables.Batch, e *raftpb.Entry) (result any) {
+	began := time.Now()
+	result = r.machine.Apply(batch, e.GetIndex(), e.GetData())
+	took := time.Since(began)
+	r.headway.note(e.GetIndex(), took)
+	r.host.applied.note(took)
+	return result
+}
+
 func (r *replica) applyBatch(o *outcome) error {
+	if err := r.dropAheadIfReplaced(o.entries); err != nil {
+		return err
+	}
 	batch := r.host.db.Batch(r.group)
 	defer batch.Close()
 	last := o.entries[len(o.entries)-1]
@@ -220,6 +287,9 @@ func (r *replica) applyBatch(o *outcome) error {
 			return err
 		}
 		switch kind := e.GetType(); {
+		case i < len(r.ahead.entries):
+			batch.Redo(r.ahead.entries[i].writes)
+			o.results[i] = r.ahead.entries[i].result
 		case kind == backing.EntryNaming:
 			notaries, err := backing.ReadNaming(e.GetData())
 			o.rows.Notaries, o.named = notaries, true
@@ -229,23 +299,28 @@ func (r *replica) applyBatch(o *outcome) error {
 			o.results[i] = result
 			batch.Fail(err)
 		case len(e.GetData()) > 0:
-			began := time.Now()
-			o.results[i] = r.machine.Apply(batch, e.GetIndex(), e.GetData())
-			took := time.Since(began)
-			r.headway.note(e.GetIndex(), took)
-			r.host.applied.note(took)
+			o.results[i] = r.applyCommand(batch, e)
 		}
 		if i+1 < len(o.entries) && (batch.Bytes() >= maxWrittenBytes || r.marks.wantRowsAt(e.GetIndex())) {
 			o.endAfter(i + 1)
 			break
 		}
 	}
-	r.machine.Finish(batch)
+	// Each entry that was applied ahead has had a Finish of its own.
+	wereAhead := min(len(r.ahead.entries), len(o.entries))
+	finishes := wereAhead
+	if wereAhead < len(o.entries) {
+		r.machine.Finish(batch)
+		finishes++
+	}
 	batch.Put([]byte(appliedKey), o.rows)
 	if err := batch.Commit(); err != nil {
 		return err
 	}
-	r.machine.Applied()
+	r.releaseAhead(wereAhead)
+	for range finishes {
+		r.machine.Applied()
+	}
 	return nil
 }
 

@@ -61,6 +61,8 @@ func (m *tally) Finish(batch *tables.Batch) {
 
 func (m *tally) Applied() {}
 
+func (m *tally) MayApplyAhead() {}
+
 type testNode struct {
 	fs     *disktest.FS
 	wrap   func(vfs.FS) vfs.FS  // or nil

@@ -11,7 +11,7 @@ import (
 
 // A replica's rows can go wrong under a good checksum, by a fault of memory or of the code. So ProposeChecked gives a result
 // only once another voter has come to the same from its own rows. Each follower sends its leader the sums of the entries that
-// it has applied, unasked, with the turn's other messages. They are asked for only if they are late.
+// it has applied, be it ahead (ahead.go), unasked, with the turn's other messages. They are asked for only if they are late.
 const (
 	// CheckWait outlasts a slow sync and a slow entry, and ends before the caller's search does.
 	CheckWait = 6500 * time.Millisecond
@@ -42,6 +42,8 @@ type opinion struct {
 	entrySum
 	voter, origin ReplicaID
 	inDoubt       bool
+	// ahead says that it is about this leader's entry, which another may yet replace.
+	ahead bool
 }
 
 // crossCheck belongs to the loop.
@@ -49,6 +51,13 @@ type crossCheck struct {
 	own   []ownSum    // oldest first
 	early []opinion   // on entries that this replica has yet to apply
 	held  []*proposal // applied and not yet confirmed, in order
+	// The leader of toldTerm has been sent the sums up to toldIndex, before those entries were committed.
+	toldTerm, toldIndex uint64
+}
+
+// forgetAhead is for a leader that has stepped down.
+func (c *crossCheck) forgetAhead() {
+	c.early = slices.DeleteFunc(c.early, func(o opinion) bool { return o.ahead })
 }
 
 // verdicts are what a held proposal has heard.
@@ -88,13 +97,18 @@ func (r *replica) noteSums(o *outcome) {
 			o.results[i] = checked.Result
 		}
 	}
-	if len(c.own) > before && r.leader != 0 && r.leader != r.id {
-		r.sendSums(r.leader, c.own[before].index, o.rows.Index, c.own[before:])
+	untold := c.own[before:]
+	for len(untold) > 0 && c.toldTerm == r.term && untold[0].index <= c.toldIndex {
+		untold = untold[1:]
+	}
+	if len(untold) > 0 && r.leader != 0 && r.leader != r.id {
+		r.sendSums(r.leader, untold[0].index, o.rows.Index, untold, 0)
 	}
 }
 
-func (r *replica) sendSums(to ReplicaID, first, last uint64, own []ownSum) {
+func (r *replica) sendSums(to ReplicaID, first, last uint64, own []ownSum, aheadInTerm uint64) {
 	sums := consensuspb.SumsFromVTPool()
+	sums.AheadInTerm = aheadInTerm
 	sums.First, sums.Last, sums.Origin, sums.InDoubt = first, last, r.origin(), r.digests.disputed.Load()
 	for _, s := range own {
 		sums.Triples = append(sums.Triples, s.index, s.sum, s.stateSum)
@@ -124,12 +138,16 @@ func (r *replica) hearSums(from ReplicaID, sums *consensuspb.Sums) {
 		if last := min(sums.Last, r.seen.Index); sums.First <= last {
 			begin, _ := c.from(sums.First)
 			end, _ := c.from(last + 1)
-			r.sendSums(from, sums.First, last, c.own[begin:end])
+			r.sendSums(from, sums.First, last, c.own[begin:end], 0)
 		}
 		return
 	}
+	ahead := sums.AheadInTerm != 0
+	if ahead && (!r.leads() || r.term != sums.AheadInTerm) {
+		return
+	}
 	for triple := sums.Triples; len(triple) >= 3; triple = triple[3:] {
-		o := opinion{entrySum{triple[0], triple[1], triple[2]}, from, ReplicaID(sums.Origin), sums.InDoubt}
+		o := opinion{entrySum{triple[0], triple[1], triple[2]}, from, ReplicaID(sums.Origin), sums.InDoubt, ahead}
 		if o.index <= r.seen.Index {
 			r.weigh(o)
 		} else if o.index <= r.last && len(c.early) < maxUnapplied {

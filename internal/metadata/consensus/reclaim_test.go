@@ -54,7 +54,7 @@ func applyUnheard(c *cluster) (n int, campaign func()) {
 		oldest, newest := h.log.Span()
 		h.appliers.mu.Lock()
 		defer h.appliers.mu.Unlock()
-		return newest > oldest && r.scheduled
+		return newest > oldest && (r.queued || r.taken)
 	})
 	letGo := sync.OnceFunc(func() { close(release) })
 	c.t.Cleanup(letGo)

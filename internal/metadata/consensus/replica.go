@@ -56,19 +56,20 @@ type replica struct {
 	awaited  []ReplicaID // under statusMu: those without whom nothing is backed
 
 	// For the appliers.
-	toApply   []*raftpb.Message // under appliers.mu, as is scheduled
-	scheduled bool
-	applying  sync.Mutex
-	machine   Machine
-	rows      *consensuspb.Applied
+	applyWork
+	applying sync.Mutex
+	machine  Machine
+	ahead    ahead
+	rows     *consensuspb.Applied
 
 	// The rest belongs to the loop.
-	raft      *raft.RawNode
-	entries   raftlog.Reader
-	footprint prefetch.Set
-	seen      *consensuspb.Applied // the newest of rows that the loop has heard of
-	marked    bool                 // it is on the loop's list for this turn
-	stepped   bool                 // Raft may have something ready
+	raft          *raft.RawNode
+	entries       raftlog.Reader
+	footprint     prefetch.Set
+	seen          *consensuspb.Applied // the newest of rows that the loop has heard of
+	marked        bool                 // it is on the loop's list for this turn
+	mayApplyAhead bool
+	stepped       bool // Raft may have something ready
 
 	role         raft.StateType
 	leader       ReplicaID
@@ -142,6 +143,7 @@ func (r *replica) load(campaign bool) error {
 			r.digests.origin.Store(copied.Origin)
 		}
 		r.machine, err = h.config.Open(r.group, rows)
+		_, r.mayApplyAhead = r.machine.(AheadMachine)
 		err = errors.Join(err, rows.Err())
 		if err != nil {
 			return err
@@ -332,6 +334,7 @@ func (r *replica) observe(ready *raft.Ready) {
 	if n := len(ready.Entries); n > 0 {
 		r.last, r.lastTerm = ready.Entries[n-1].GetIndex(), ready.Entries[n-1].GetTerm()
 		r.noteChanges(ready.Entries)
+		r.offerAhead(ready.Entries)
 	}
 	r.countUncommitted(ready.Entries)
 	r.countElections(term)
@@ -368,6 +371,7 @@ func (r *replica) stepDown() {
 func (r *replica) steppedDown() {
 	r.reads.failUnconfirmed(r.notLeader())
 	r.hurryProposed()
+	r.checks.forgetAhead()
 	r.cancelSnapshots()
 	clear(r.followers)
 	r.caughtUp, r.unaided, r.quietTicks, r.silentTicks = nil, false, 0, 0

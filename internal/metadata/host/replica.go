@@ -2,12 +2,14 @@ package host
 
 import (
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/blocks"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/tree"
 	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
@@ -40,6 +42,7 @@ type replica struct {
 	// These belong to the applier.
 	listed   listed
 	deleting *atomic.Uint64
+	finished []finished // oldest first
 
 	mu       sync.Mutex
 	progress namespace.Progress
@@ -72,10 +75,26 @@ func (r *replica) Apply(batch *tables.Batch, index uint64, entry []byte) any {
 	return consensus.Checked{Result: result, Sum: sumOfResult(result), StateSum: sumOfTrouble(r.machine.Trouble())}
 }
 
-func (r *replica) Finish(batch *tables.Batch) { r.machine.Finish(batch) }
+// finished is how the machine stood at the end of a batch that has yet to be committed. The machine may have gone further by then.
+type finished struct {
+	progress                 namespace.Progress
+	garbage                  blocks.Garbage
+	deletionBytes, owedBytes uint64
+}
+
+// MayApplyAhead makes it a consensus.AheadMachine. Admit and IdleLeases see leases that are ahead, but the log decides in their place.
+func (r *replica) MayApplyAhead() {}
+
+func (r *replica) Finish(batch *tables.Batch) {
+	m := r.machine
+	m.Finish(batch)
+	r.finished = append(r.finished, finished{m.Progress(), m.TakeGarbage(), m.DeletionBytes(), m.OwedBytes()})
+}
 
 func (r *replica) Applied() {
-	progress := r.machine.Progress()
+	done := r.finished[0]
+	r.finished = slices.Delete(r.finished, 0, 1)
+	progress := done.progress
 	r.mu.Lock()
 	// Another's entry sets this clock, also back, as a restarted leader's does. Else time would leap when this
 	// replica took over, and what had just been renewed would seem old.
@@ -94,11 +113,11 @@ func (r *replica) Applied() {
 	}
 	r.progress = progress
 	r.mu.Unlock()
-	r.server.garbage.add(r.group, r.machine.TakeGarbage())
+	r.server.garbage.add(r.group, done.garbage)
 	r.server.agenda.add(r)
 	r.server.backups.Changed(r.group, &r.changeNoted)
-	r.server.room.keepForDeleting(r.deleting, r.machine.DeletionBytes())
-	r.list(listed{true, progress.NeedsUpkeep(), progress.Asking, r.machine.OwedBytes()})
+	r.server.room.keepForDeleting(r.deleting, done.deletionBytes)
+	r.list(listed{true, progress.NeedsUpkeep(), progress.Asking, done.owedBytes})
 	r.server.room.watch()
 	if progress.Urgent && !r.advancing.Load() {
 		r.server.prompt(r)

@@ -19,6 +19,8 @@ type scratch struct {
 	records []byte
 	cleared spans
 	bytes   int
+	// ranges are the deletions that have made cleared, in their order.
+	ranges []span
 	// slots find each key's last record. One that is used has half of the key's hash, and then the offset plus 1.
 	slots []uint64
 	keys  int
@@ -147,7 +149,7 @@ func (s *scratch) deleteRange(within span) {
 		}
 	}
 	// The copy of the list counts as memory, which keeps the list short.
-	s.cleared = s.cleared.with(within)
+	s.cleared, s.ranges = s.cleared.with(within), append(s.ranges, within)
 	s.bytes += len(within.lower) + len(within.upper) + len(s.cleared)*rowOverheadBytes
 }
 
@@ -162,5 +164,5 @@ func (s *scratch) reset() {
 	s.records, s.slots, s.sorted = s.records[:0], s.slots[:leastSlots], s.sorted[:0]
 	clear(s.slots)
 	clear(s.written[:])
-	s.cleared, s.bytes, s.keys = nil, 0, 0
+	s.cleared, s.ranges, s.bytes, s.keys = nil, nil, 0, 0
 }
