@@ -36,3 +36,16 @@ the present settings. So a longer setting keeps what is still there, and ending 
 
 **Checked by** 200 random histories in each test run, against a model that never forgets, for reads, logs, dates, S3's versions and stored
 bytes; and a third of the simulation's seeds, which start just before midnight.
+
+**On real processes.** Ten nodes on four cores of a busy machine ran `workloads/years.json` at an eighth of its rate, with a fifth of its files, across
+the end of an hour. Transactions lived for 20 s. The machine could not keep that rate, so this one run says nothing of delay.
+
+| | 1.54 million commits | after `--keep-for 1s --keep-hourly 7d --keep-daily 365d` |
+| --- | --- | --- |
+| old files | 84.7 MiB | 10.8 MiB, of the hour's last version and a snapshot |
+| shards | 294 MiB | 143 MiB |
+| tables on each replica's node | 451 to 470 MiB | 228 to 313 MiB at first; 129 to 159 MiB three minutes later, with `--keep-keys-for 1s` set too |
+
+Expiry took about 160 s. The date 07:59:59.999 named the same version before and after, and `verify` read all its 332,529 files. `du --history` took
+5.3 s before, and 0.2 s after. **The backups on the stores had not shrunk five minutes later**: they held 529 MiB in all. A backup gets a new base only once
+enough entries have followed the old one, so an idle namespace keeps its old base.

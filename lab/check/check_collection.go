@@ -218,7 +218,7 @@ func (c *checker) countPinnedReads(shows []*Call) {
 		case call.In != 0 && c.transactions[call.In].begin.ReadOnly && c.transactions[call.In].base < oldest:
 			c.count("reads of holds long expired")
 		case folderOf(call.Snapshot) != "" && call.Version < oldest:
-			c.count("reads of folders' snapshots long expired")
+			c.count(PartsRead)
 		case call.Snapshot != "" && call.Version < oldest:
 			c.count("reads of snapshots long expired")
 		}

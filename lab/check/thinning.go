@@ -13,6 +13,12 @@ import (
 
 // This file has what a run does for thinning and for snapshots of one folder.
 
+// These counts show that a run has met both.
+const (
+	VersionsKept = "versions kept by thinning"
+	PartsRead    = "reads of folders' snapshots long expired"
+)
+
 const (
 	// A snapshot whose name begins with partPrefix has only partFolder.
 	partPrefix, partFolder = "part-", "d0/"
@@ -119,7 +125,7 @@ func (c *checker) checkThinned() {
 		case hour == next && c.isKept(version):
 			c.breach(collected, fmt.Sprintf("version %d is kept, and was not the last of its hour", version))
 		case hour != next:
-			c.count("versions kept by thinning")
+			c.count(VersionsKept)
 		}
 	}
 }

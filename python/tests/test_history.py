@@ -27,7 +27,7 @@ def test_a_folders_snapshot_has_and_keeps_only_that_folder(client, ns):
     assert (usage.folders["june/"].snapshot_bytes, usage.folders[""].retained_bytes) == (8, 14)
     assert usage.snapshots["cited"].own_bytes == 8
 
-    client.rollback(f"{ns}@cited")
+    client.publish(ns, [varve.Restore("", "cited")])
     assert (fs.cat(f"{ns}/june/a"), fs.cat(f"{ns}/model")) == (b"old tile", b"new")
 
 
