@@ -243,8 +243,8 @@ func (r *replica) runBatch(o *outcome) (rest *outcome) {
 		return nil
 	}
 	r.rows = o.rows
-	if o.entries[len(o.entries)-1].GetType() == entryCheckpoint {
-		r.checkpoint(o.rows)
+	if kind := o.entries[len(o.entries)-1].GetType(); isCheckpoint(kind) {
+		r.checkpoint(o.rows, kind == entryRoutineCheckpoint)
 	}
 	r.applied.Store(o.rows.Index)
 	r.reachMarks(o.rows.Index)
@@ -274,6 +274,9 @@ func (r *replica) applyBatch(o *outcome) error {
 	}
 	batch := r.host.db.Batch(r.group)
 	defer batch.Close()
+	if r.tally != nil {
+		batch.ExpectChanges()
+	}
 	last := o.entries[len(o.entries)-1]
 	o.rows = &o.roomForRows
 	*o.rows = consensuspb.Applied{
@@ -294,7 +297,7 @@ func (r *replica) applyBatch(o *outcome) error {
 			notaries, err := backing.ReadNaming(e.GetData())
 			o.rows.Notaries, o.named = notaries, true
 			batch.Fail(err)
-		case kind != raftpb.EntryNormal && kind != entryCheckpoint:
+		case kind != raftpb.EntryNormal && !isCheckpoint(kind):
 			result, err := o.changeMembers(e)
 			o.results[i] = result
 			batch.Fail(err)
@@ -313,6 +316,7 @@ func (r *replica) applyBatch(o *outcome) error {
 		r.machine.Finish(batch)
 		finishes++
 	}
+	r.tallyBatch(batch, o.rows.Index)
 	batch.Put([]byte(appliedKey), o.rows)
 	if err := batch.Commit(); err != nil {
 		return err

@@ -117,7 +117,7 @@ func BenchmarkHash(b *testing.B) {
 	before := cpuTime(b)
 	for b.Loop() {
 		rows := h.db.View(1)
-		_, err := h.hash(b.Context(), rows, &consensuspb.Applied{})
+		_, err := h.sumRows(b.Context(), rows, []byte{1}, []byte{0xff}, false)
 		rows.Close()
 		must(b, err)
 	}

@@ -286,7 +286,7 @@ func (h *Host) checkpointLoop() {
 				at = time.Now().Add(period)
 				if r.needsCheckpoint() {
 					// If it is refused, it is still needed at the next turn.
-					h.submit(r.group, &proposal{kind: entryCheckpoint, done: func(any, error) {}})
+					r.proposeRoutineCheckpoint(func(any, error) {})
 				}
 			}
 			next[r] = at

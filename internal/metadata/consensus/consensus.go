@@ -79,7 +79,7 @@ type Config struct {
 	KeptLogBytes int64
 	// SpareBytes, if set, says how much of the disk is free beyond its reserve. It must not block.
 	SpareBytes func() int64
-	// AtLevelThree reports whether every node knows the messages and files of that level. It must not block, and nil means that they do.
+	// AtLevelThree reports whether every node knows the messages and files of that level. It must not block, and nil means that they may not.
 	AtLevelThree func() bool
 	// MustExist says that a host has been opened here before, so that a blank Dir is a loss and not a beginning.
 	MustExist bool

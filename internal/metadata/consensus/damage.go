@@ -41,6 +41,7 @@ type integrity struct {
 	despaired              atomic.Bool // of reading it
 	mismatches, agreements atomic.Uint64
 	scrubs, damagedFiles   atomic.Uint64
+	recounts               atomic.Uint64
 }
 
 // Soundness is what a host knows of its own disk. The counts begin at Open.
@@ -57,6 +58,8 @@ type Soundness struct {
 	// those at which a majority had its own.
 	Mismatches, Agreements uint64
 	Scrubs, DamagedFiles   uint64
+	// Recounts counts the times that a large replica has got to the end of its rows.
+	Recounts uint64
 }
 
 // Soundness is cheap.
@@ -64,7 +67,7 @@ func (h *Host) Soundness() Soundness {
 	in := &h.integrity
 	s := Soundness{
 		Blank: in.blank.Load(), Mismatches: in.mismatches.Load(), Agreements: in.agreements.Load(),
-		Scrubs: in.scrubs.Load(), DamagedFiles: in.damagedFiles.Load(), Unreadable: in.unreadable != "",
+		Scrubs: in.scrubs.Load(), DamagedFiles: in.damagedFiles.Load(), Unreadable: in.unreadable != "", Recounts: in.recounts.Load(),
 	}
 	// In this order, a failure that is damage is never seen without it.
 	if failure := in.failure.Load(); failure != nil {
@@ -108,10 +111,13 @@ func isDamage(err error) bool {
 
 func (h *Host) watchIntegrity() {
 	h.config.Net.Handle(kindDigest, h.answerDigest)
+	h.config.Net.Handle(kindUrge, h.hearUrge)
 	go h.damageLoop()
+	go h.tidyCopiesLoop()
 	if h.config.CompareEvery > 0 {
 		go h.checkpointLoop()
 		go h.scrubLoop()
+		go h.recountLoop()
 	}
 }
 
@@ -175,12 +181,12 @@ func (h *Host) condemn(r *replica, why string) bool {
 }
 
 // scrubLoop reads what nothing else would until the worst moment: the log at a start, or a table that lies behind
-// the cache. The files are small beside the shards, so they are read as often as replicas compare.
+// the cache. Both are read as often as replicas compare, but large tables only a part at a time, and all within half of ScrubEvery.
 func (h *Host) scrubLoop() {
 	period := min(h.config.CompareEvery, h.config.ScrubEvery)
 	pace := func(bytes int64) error { return h.integrity.pacer.wait(h.ctx, bytes) }
 	for pause := rand.N(period); sleep(h.ctx, pause); {
-		err := errors.Join(h.scrubLog(pace), h.db.Scrub(pace))
+		err := errors.Join(h.scrubLog(pace), h.db.ScrubSome(2*period.Seconds()/h.config.ScrubEvery.Seconds(), pace))
 		if err != nil && h.stopped() == nil {
 			h.config.Log.Warn("the log and the tables could not be scrubbed", "error", err)
 		}

@@ -5,13 +5,11 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
-	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/zeebo/xxh3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tidewater-imaging/varve/internal/base/background"
@@ -20,10 +18,12 @@ import (
 	"github.com/tidewater-imaging/varve/proto/consensuspb"
 )
 
-// A checkpoint is an entry with no data. Each replica hashes its rows as they are just after it, and asks the
+// A checkpoint is an entry at which each replica hashes its rows, or takes their tally (tally.go), and asks the
 // voters for their digests. A replica judges only itself, so one that has gone wrong cannot do away with another.
 const (
 	entryCheckpoint raftpb.EntryType = 16
+	// entryRoutineCheckpoint, from level 3 on, is one that tallies may answer.
+	entryRoutineCheckpoint raftpb.EntryType = 24
 	// maxHashes bounds the views that are held open. A replica that finds no slot sits that checkpoint out.
 	maxHashes = 16
 	// keptDigests lets a slow replica still compare when the others have gone on to the next checkpoint.
@@ -71,10 +71,14 @@ type digest struct {
 	madeAt time.Time
 }
 
+func isCheckpoint(kind raftpb.EntryType) bool {
+	return kind == entryCheckpoint || kind == entryRoutineCheckpoint
+}
+
 // afterCheckpoint returns the position that follows the last checkpoint among the entries, or 0.
 func afterCheckpoint(entries []*raftpb.Entry) int {
 	for i, e := range slices.Backward(entries) {
-		if e.GetType() == entryCheckpoint {
+		if isCheckpoint(e.GetType()) {
 			return i + 1
 		}
 	}
@@ -82,7 +86,7 @@ func afterCheckpoint(entries []*raftpb.Entry) int {
 }
 
 // checkpoint is called by the applier when a batch has ended with one. It gives up on the one before.
-func (r *replica) checkpoint(applied *consensuspb.Applied) {
+func (r *replica) checkpoint(applied *consensuspb.Applied, routine bool) {
 	h, d := r.host, &r.digests
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -94,16 +98,31 @@ func (r *replica) checkpoint(applied *consensuspb.Applied) {
 	default:
 		return
 	}
-	rows := h.db.View(r.group)
+	rows, claimed := h.db.View(r.group), r.claim()
+	// A crash may have undone the correction of a tally that had put the replica in doubt.
+	takesTally := routine && claimed.tally != nil && !d.disputed.Load()
 	ctx, cancel := context.WithCancel(h.ctx)
 	d.hashing, d.cancel = applied.Index, cancel
 	d.awaited.Store(applied.Index)
 	go func() {
 		defer cancel()
 		defer d.awaited.CompareAndSwap(applied.Index, 0)
-		sum, err := h.hash(ctx, rows, applied)
+		counted, err := claimed.whole, error(nil)
+		if !takesTally {
+			lower, upper := machineKeys()
+			counted, err = h.sumRows(ctx, rows, lower, upper, len(applied.Learners) > 0)
+		}
 		rows.Close()
 		<-h.integrity.hashes
+		if err == nil && claimed.isRefutedBy(counted) {
+			r.applying.Lock()
+			r.correctTally(claimed, counted)
+			r.applying.Unlock()
+		}
+		var sum []byte
+		if err == nil {
+			sum, err = digestOf(counted, applied)
+		}
 		mine := digest{index: applied.Index, sum: sum, voters: applied.Voters, madeAt: time.Now()}
 		switch d.finish(mine); {
 		case err == nil:
@@ -132,41 +151,28 @@ func (d *digests) noteCompared(index uint64) {
 	d.compared.Store(max(d.compared.Load(), index))
 }
 
-// rowSum adds up the hashes of rows, so it is the same in whatever order memory has them. Replicas are not malicious,
-// and 128 bits leave no room for chance.
-type rowSum struct{ low, high, rows uint64 }
-
-func (s *rowSum) add(row []byte) {
-	hash := xxh3.Hash128(row)
-	s.low, s.high, s.rows = s.low+hash.Lo, s.high+hash.Hi, s.rows+1
-}
-
-func (s *rowSum) appendTo(to []byte) []byte {
-	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(to, s.low), s.high), s.rows)
-}
-
-// hash covers what a snapshot would carry: the members, and every row but the replica's own.
-func (h *Host) hash(ctx context.Context, rows *tables.Reader, applied *consensuspb.Applied) ([]byte, error) {
+// digestOf covers what a snapshot would carry: the members, and every row but the replica's own.
+func digestOf(rows tables.Sum, applied *consensuspb.Applied) ([]byte, error) {
 	shared := applied.CloneVT()
 	shared.Replica = 0
-	members, err := shared.MarshalVT()
+	all, err := shared.MarshalVT()
 	if err != nil {
 		return nil, err
 	}
-	sum, err := h.sumRows(ctx, rows, len(applied.Learners) > 0)
-	if err = errors.Join(err, tables.Blame(rows.Err())); err != nil {
-		return nil, err
+	for _, number := range []uint64{rows.Low, rows.High, rows.Rows} {
+		all = binary.BigEndian.AppendUint64(all, number)
 	}
-	return new(sha256.Sum256(sum.appendTo(members)))[:], nil
+	return new(sha256.Sum256(all))[:], nil
 }
 
-func (h *Host) sumRows(ctx context.Context, rows *tables.Reader, forLearner bool) (sum rowSum, err error) {
+// sumRows counts those from lower up to, but not including, upper.
+func (h *Host) sumRows(ctx context.Context, rows *tables.Reader, lower, upper []byte, forLearner bool) (sum tables.Sum, err error) {
 	var slice background.Slice
-	row, cost, began, coldReads := []byte(nil), 0, time.Now(), rows.ColdReads()
-	for key, raw := range rows.Reachable(1) {
-		row = append(append(binary.LittleEndian.AppendUint32(row[:0], uint32(len(key))), key...), raw...)
-		sum.add(row)
-		if cost += rowCostBytes + len(row); sum.rows%rowsPerGlance == 0 {
+	var hasher tables.Hasher
+	cost, began, coldReads := 0, time.Now(), rows.ColdReads()
+	for key, raw := range rows.Reachable(lower, upper) {
+		sum, cost = sum.Plus(hasher.Of(key, raw)), cost+rowCostBytes+len(key)+len(raw)
+		if sum.Rows%rowsPerGlance == 0 {
 			slice.GiveWay()
 		}
 		if cost >= hashStepBytes {
@@ -179,7 +185,7 @@ func (h *Host) sumRows(ctx context.Context, rows *tables.Reader, forLearner bool
 			began, cost, slice, coldReads = time.Now(), 0, background.Slice{}, rows.ColdReads()
 		}
 	}
-	return sum, nil
+	return sum, tables.Blame(rows.Err())
 }
 
 // restFromHashing follows each step. A learner is filled only after the digest, and its group may be short of a voter
@@ -235,7 +241,7 @@ func (r *replica) compareAfter(ctx context.Context, index uint64) error {
 		return nil
 	}
 	done := make(chan error, 1)
-	h.submit(r.group, &proposal{kind: entryCheckpoint, done: func(_ any, err error) { done <- err }})
+	r.proposeRoutineCheckpoint(func(_ any, err error) { done <- err })
 	select {
 	case err := <-done:
 		if err != nil {

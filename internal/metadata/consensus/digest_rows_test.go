@@ -3,6 +3,8 @@ package consensus
 import (
 	"strings"
 	"testing"
+
+	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 )
 
 func TestADigestTellsRowsApartWhateverTheirOrderAndWhereverTheyLie(t *testing.T) {
@@ -31,11 +33,11 @@ func TestADigestTellsRowsApartWhateverTheirOrderAndWhereverTheyLie(t *testing.T)
 			c.writeRows(1, group, seedKey+" "+history)
 		}
 	}
-	seen := map[rowSum]int{}
+	seen := map[tables.Sum]int{}
 	for range 2 {
 		for group, state := range stateOf {
 			rows := c.host(1).db.View(group)
-			sum, err := c.host(1).sumRows(t.Context(), rows, false)
+			sum, err := c.host(1).sumRows(t.Context(), rows, []byte{1}, []byte{0xff}, false)
 			rows.Close()
 			if other, has := seen[sum]; err != nil || has && other != state {
 				t.Fatalf("%q and %q have one digest (%v)", states[state], states[other], err)

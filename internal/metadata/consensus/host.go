@@ -12,6 +12,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
@@ -47,7 +48,9 @@ type Host struct {
 	sent      atomic.Uint64
 	notesSent atomic.Uint64
 	receiving chan struct{} // a slot for each snapshot on its way in
+	arrivals  arrivals
 	sendPacer pacer
+	lately    lately
 	reclaim   chan struct{}
 	revivals  chan struct{}
 	pinned    atomic.Bool // reclaiming cannot shrink the log until entries commit
@@ -91,7 +94,7 @@ func (c Config) withDefaults() Config {
 		c.SpareBytes = func() int64 { return math.MaxInt64 }
 	}
 	if c.AtLevelThree == nil {
-		c.AtLevelThree = func() bool { return true }
+		c.AtLevelThree = func() bool { return false }
 	}
 	return c
 }
@@ -106,6 +109,7 @@ func newHost(config Config, blank bool) *Host {
 		revivals:  make(chan struct{}, 1),
 		loopDone:  make(chan struct{}),
 	}
+	h.arrivals.slots, h.arrivals.heardAt = make(chan struct{}, maxArrivingPieces), map[tables.Copy]time.Time{}
 	h.inbox.wake = make(chan struct{}, 1)
 	h.inbox.beat.usual = config.Beat
 	h.appliers.ready.L = &h.appliers.mu
@@ -136,6 +140,7 @@ func open(config Config, blank bool) (*Host, error) {
 	go h.reclaimLoop()
 	config.Net.Handle(kindBatch, h.receive)
 	config.Net.HandleStream(kindSnapshot, h.receiveSnapshot)
+	config.Net.HandleStream(kindCopy, h.receiveCopyStep)
 	// A host that has met damage by now is returned as one that meets it later is.
 	if err := h.startAll(); err != nil && (!config.Heal || h.Soundness().Damage == nil) {
 		return nil, errors.Join(err, h.Close())

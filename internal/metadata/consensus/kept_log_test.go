@@ -7,9 +7,11 @@ import (
 
 const keptTestLimit = leastMaxLogBytes
 
+func always() bool { return true }
+
 // missMuch stops a follower, and commits several times the log's limit without it.
 func missMuch(t *testing.T, config Config) (c *cluster, away int) {
-	config.MaxLogBytes = keptTestLimit
+	config.MaxLogBytes, config.AtLevelThree = keptTestLimit, always
 	c = newCluster(t, 3, config)
 	c.found(1, 1, 2, 3)
 	c.commit(1, 5, 0)

@@ -87,7 +87,7 @@ func (h *Host) fenceNotaries(ctx context.Context, group uint64, applied *consens
 
 // onlyCommands reports whether some entries leave the voters and the notaries as they are.
 func (h *Host) onlyCommands(group, first, last uint64) bool {
-	changes := func(e *raftpb.Entry) bool { return e.GetType() != raftpb.EntryNormal && e.GetType() != entryCheckpoint }
+	changes := func(e *raftpb.Entry) bool { return e.GetType() != raftpb.EntryNormal && !isCheckpoint(e.GetType()) }
 	for first <= last {
 		entries, err := h.log.Reader(group).Entries(first, last+1, maxAppendBytes)
 		if err != nil || slices.ContainsFunc(entries, changes) {

@@ -61,6 +61,7 @@ type replica struct {
 	machine  Machine
 	ahead    ahead
 	rows     *consensuspb.Applied
+	tally    *rowTally // nil in a small replica
 
 	// The rest belongs to the loop.
 	raft          *raft.RawNode
@@ -142,6 +143,7 @@ func (r *replica) load(campaign bool) error {
 		if copied := (&consensuspb.Copied{}); rows.Get([]byte(copiedKey), copied) {
 			r.digests.origin.Store(copied.Origin)
 		}
+		r.tally = loadTally(rows, applied.Index)
 		r.machine, err = h.config.Open(r.group, rows)
 		_, r.mayApplyAhead = r.machine.(AheadMachine)
 		err = errors.Join(err, rows.Err())

@@ -20,18 +20,10 @@ import (
 // It need not ask whether the sender still leads: applied rows are committed, whoever sends them.
 func (h *Host) receiveSnapshot(ctx context.Context, from transport.Peer, encoded []byte, body io.Reader, _ io.Writer) error {
 	header := &consensuspb.SnapshotHeader{}
-	if header.UnmarshalVT(encoded) != nil || header.Format != wireFormat || header.Applied == nil || ReplicaID(header.From).Peer() != from {
+	if header.UnmarshalVT(encoded) != nil {
 		return errs.New(errs.Invalid, "the snapshot's header is not understood")
 	}
-	// No log gets so far, and the index after the last would wrap around.
-	if header.Applied.Index > math.MaxInt64 {
-		return errs.New(errs.Invalid, "the snapshot claims to be at entry %d", header.Applied.Index)
-	}
-	h.learnStarts(header.Starts)
-	if r, err := h.behind(header); r == nil {
-		return err
-	}
-	if err := h.mayCreate(); err != nil {
+	if needed, err := h.admitSnapshot(from, header); !needed {
 		return err
 	}
 	select {
@@ -41,15 +33,10 @@ func (h *Host) receiveSnapshot(ctx context.Context, from transport.Peer, encoded
 	}
 	defer func() { <-h.receiving }()
 
-	rows := h.db.Import(header.Group)
+	rows, err := h.beginImport(header)
 	defer rows.Close()
-	if err := rows.Put([]byte(appliedKey), header.Applied); err != nil {
+	if err != nil {
 		return err
-	}
-	if header.Origin != 0 {
-		if err := rows.Put([]byte(copiedKey), &consensuspb.Copied{Origin: header.Origin}); err != nil {
-			return err
-		}
 	}
 	chunks, in := 0, importer{rows: rows, body: body}
 	for last := false; !last; chunks++ {
@@ -64,6 +51,33 @@ func (h *Host) receiveSnapshot(ctx context.Context, from transport.Peer, encoded
 	h.saveStarts()
 	h.config.Log.Info("a snapshot has arrived", "group", header.Group, "index", header.Applied.Index, "chunks", chunks)
 	return h.install(ctx, header, rows)
+}
+
+// admitSnapshot reports whether a replica here needs the rows, and can take them.
+func (h *Host) admitSnapshot(from transport.Peer, header *consensuspb.SnapshotHeader) (needed bool, err error) {
+	if header.GetFormat() != wireFormat || header.Applied == nil || ReplicaID(header.From).Peer() != from {
+		return false, errs.New(errs.Invalid, "the snapshot's header is not understood")
+	}
+	// No log gets so far, and the index after the last would wrap around.
+	if header.Applied.Index > math.MaxInt64 {
+		return false, errs.New(errs.Invalid, "the snapshot claims to be at entry %d", header.Applied.Index)
+	}
+	h.learnStarts(header.Starts)
+	r, err := h.behind(header)
+	if r != nil {
+		err = h.mayCreate()
+	}
+	return r != nil && err == nil, err
+}
+
+// beginImport puts the replica's own rows. The import must be closed, even after an error.
+func (h *Host) beginImport(header *consensuspb.SnapshotHeader) (*tables.Import, error) {
+	rows := h.db.Import(header.Group)
+	err := rows.Put([]byte(appliedKey), header.Applied)
+	if err == nil && header.Origin != 0 {
+		err = rows.Put([]byte(copiedKey), &consensuspb.Copied{Origin: header.Origin})
+	}
+	return rows, err
 }
 
 // behind returns the replica that the snapshot is for, or nil with no error if that has no need of it.
@@ -91,23 +105,35 @@ type importer struct {
 	slice   background.Slice
 }
 
-func (in *importer) next() (last bool, err error) {
-	body, chunk := in.body, &in.chunk
+// readChunk returns the next one's payload, which is good until the next call.
+func (in *importer) readChunk() ([]byte, error) {
 	var head [chunkHeaderBytes]byte
-	if _, err := io.ReadFull(body, head[:]); err != nil {
-		return false, err
+	if _, err := io.ReadFull(in.body, head[:]); err != nil {
+		return nil, err
 	}
 	size := binary.LittleEndian.Uint32(head[:])
 	if size > maxChunkBytes {
-		return false, errs.New(errs.Damaged, "a chunk of the snapshot claims %d bytes", size)
+		return nil, errs.New(errs.Damaged, "a chunk of the snapshot claims %d bytes", size)
 	}
 	in.payload = slices.Grow(in.payload[:0], int(size))
 	payload := in.payload[:size]
-	if _, err := io.ReadFull(body, payload); err != nil {
+	if _, err := io.ReadFull(in.body, payload); err != nil {
+		return nil, err
+	}
+	if checksum(payload) != binary.LittleEndian.Uint32(head[4:]) {
+		return nil, errs.New(errs.Damaged, "a chunk of the snapshot is damaged")
+	}
+	return payload, nil
+}
+
+func (in *importer) next() (last bool, err error) {
+	payload, err := in.readChunk()
+	if err != nil {
 		return false, err
 	}
+	chunk := &in.chunk
 	chunk.Keys, chunk.Values = chunk.Keys[:0], chunk.Values[:0]
-	if checksum(payload) != binary.LittleEndian.Uint32(head[4:]) || chunk.UnmarshalVT(payload) != nil || len(chunk.Keys) != len(chunk.Values) {
+	if chunk.UnmarshalVT(payload) != nil || len(chunk.Keys) != len(chunk.Values) {
 		return false, errs.New(errs.Damaged, "a chunk of the snapshot is damaged")
 	}
 	for i, key := range chunk.Keys {

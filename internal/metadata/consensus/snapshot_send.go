@@ -98,12 +98,14 @@ func (r *replica) sendSnapshot(m *raftpb.Message) {
 		if learner {
 			err = r.compareAfter(ctx, firstWanted)
 		}
-		if err == nil {
+		if err == nil && r.isSentInPieces() {
+			index, err = r.sendPieces(ctx, to, r.origin())
+		} else if err == nil {
 			index, err = r.streamSnapshot(ctx, to, r.origin())
 		}
 		// The rows may have gone wrong since they were compared, so only a later checkpoint makes the copy a witness.
 		if err == nil && learner && h.config.CompareEvery > 0 {
-			h.submit(r.group, &proposal{kind: entryCheckpoint, done: func(any, error) {}}) // If it is refused, the period brings another.
+			r.proposeRoutineCheckpoint(func(any, error) {}) // If it is refused, the period brings another.
 		}
 		if err != nil && ctx.Err() == nil && !errs.Is(err, errs.Overloaded) {
 			h.config.Log.Warn("a snapshot was not delivered", "group", r.group, "to", to, "error", err)
@@ -157,11 +159,10 @@ func (r *replica) streamSnapshot(ctx context.Context, to ReplicaID, origin uint6
 		return 0, err
 	}
 	defer rows.Close()
-	applied := &consensuspb.Applied{}
-	if !rows.Get([]byte(appliedKey), applied) || applied.Replica != uint64(r.id) {
-		return 0, errors.Join(rows.Err(), errors.New("the rows are no longer this replica's"))
+	header, err := r.snapshotHeader(rows, to, origin)
+	if err != nil {
+		return 0, err
 	}
-	applied.Replica = uint64(to)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	body := &chunker{rows: rows, cursor: rows.Scan([]byte{1}, []byte{0xff}), stall: time.AfterFunc(stallWait, cancel)}
@@ -169,14 +170,23 @@ func (r *replica) streamSnapshot(ctx context.Context, to ReplicaID, origin uint6
 	body.smallBytes, body.large = r.host.config.MaxLogBytes, sync.OnceFunc(func() { r.host.inbox.post(func() { r.snapshotIsLarge(to) }) })
 	defer body.cursor.Close()
 	defer body.stall.Stop()
-	header := &consensuspb.SnapshotHeader{Format: wireFormat, Group: r.group, From: uint64(r.id), Applied: applied, Starts: r.host.startsOf(applied)}
-	header.Origin = origin
 	response, err := r.host.config.Net.Stream(ctx, to.Peer(), kindSnapshot, header, body)
 	if err != nil {
 		return 0, err
 	}
 	_, err = io.Copy(io.Discard, response)
-	return applied.Index, errors.Join(err, response.Close())
+	return header.Applied.Index, errors.Join(err, response.Close())
+}
+
+func (r *replica) snapshotHeader(rows *tables.Reader, to ReplicaID, origin uint64) (*consensuspb.SnapshotHeader, error) {
+	applied := &consensuspb.Applied{}
+	if !rows.Get([]byte(appliedKey), applied) || applied.Replica != uint64(r.id) {
+		return nil, errors.Join(rows.Err(), errors.New("the rows are no longer this replica's"))
+	}
+	applied.Replica = uint64(to)
+	return &consensuspb.SnapshotHeader{
+		Format: wireFormat, Group: r.group, From: uint64(r.id), Applied: applied, Starts: r.host.startsOf(applied), Origin: origin,
+	}, nil
 }
 
 // restFromSending keeps a move from spoiling the commits of a small machine (journal 68).

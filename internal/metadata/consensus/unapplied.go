@@ -28,7 +28,7 @@ func (h *Host) Vouch(group uint64, matters func(command []byte) bool) (voters []
 	voters, entries := r.unapplied()
 	for _, e := range entries {
 		switch kind := e.GetType(); {
-		case kind == entryCheckpoint, kind == backing.EntryNaming:
+		case isCheckpoint(kind), kind == backing.EntryNaming:
 		case kind != raftpb.EntryNormal, len(e.GetData()) > 0 && matters(e.GetData()):
 			return nil
 		}

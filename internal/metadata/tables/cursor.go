@@ -84,7 +84,7 @@ func (r *Reader) cursor(lower, upper []byte, reuse bool) *Cursor {
 	c.bounds = span{both[:len(lower)], both[len(lower):]}
 	first, last := c.bounds.tables()
 	whole := r.allWhole(first, last)
-	if c.kept.source, c.kept.resume = fromMemory, c.room[usualKeyBytes:usualKeyBytes]; first == last {
+	if c.kept.source, c.kept.resume = fromMemory, c.room[usualKeyBytes:usualKeyBytes]; first == last && !r.quiet {
 		r.noteScan(first, whole)
 	}
 	if own := r.own; own != nil {
@@ -141,7 +141,9 @@ func (c *Cursor) seek(key []byte) {
 	c.own.seek(c, key)
 	c.kept.seek(c, key)
 	if c.cold != nil {
-		c.reader.rows.demand.seeks[tableOf(key)].Add(1)
+		if !c.reader.quiet {
+			c.reader.rows.demand.seeks[tableOf(key)].Add(1)
+		}
 		c.beginGap(key)
 		c.moveStored(key, false)
 	}

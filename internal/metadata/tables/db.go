@@ -87,6 +87,8 @@ type DB struct {
 
 	readTimeout time.Duration
 	unreadable  sync.Map // path → the time.Time since which scrubs have failed to read it
+	// scrubFrom is the key at which the next ScrubSome begins, or nil.
+	scrubFrom []byte
 }
 
 // Operations counts what has reached Pebble: lookups and cursor moves, and rows put or deleted.
@@ -225,12 +227,14 @@ func (db *DB) enter() error {
 
 // View returns a group's rows as they are now, whatever is committed or imported later.
 // Close it soon: it holds on to the files of its moment, and commits must copy each node that they change.
-func (db *DB) View(group uint64) *Reader {
+func (db *DB) View(group uint64) *Reader { return db.viewOf(group, db.groupOf(group)) }
+
+func (db *DB) viewOf(id uint64, rows *group) *Reader {
 	if err := db.enter(); err != nil {
-		return &Reader{group: group, err: err}
+		return &Reader{group: id, err: err}
 	}
 	db.readers.Add(1)
-	r := &Reader{db: db, group: group, rows: db.groupOf(group)}
+	r := &Reader{db: db, group: id, rows: rows, quiet: rows.frozen}
 	r.rows.open(r)
 	return r
 }

@@ -159,7 +159,7 @@ func (d *disk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, er
 	if d.failure() != nil && !d.opened.Load() {
 		return d.spill.Create(d.PathBase(name), category)
 	}
-	f := &file{disk: d, name: name, background: category != vfs.WriteCategoryUnspecified}
+	f := &file{disk: d, name: name, background: category != vfs.WriteCategoryUnspecified, restless: category == pieceCategory}
 	err := d.attempt(name, func() (err error) {
 		f.File, err = d.patiently(func() (vfs.File, error) { return d.FS.Create(name, category) })
 		return err
@@ -221,6 +221,7 @@ type file struct {
 	name string
 	// background says that nobody waits for the file. A table's bytes gather in slice until it is long or is synced, since Pebble writes a block at a time.
 	background bool
+	restless   bool // Its writer rests by itself.
 	slice      []byte
 	sliceErr   error
 }
@@ -268,7 +269,7 @@ func (f *file) Write(p []byte) (int, error) {
 		if len(f.slice) < sliceBytes {
 			return len(p), nil
 		}
-		if f.background {
+		if f.background && !f.restless {
 			f.disk.rest()
 		}
 		return len(p), f.writeSlice()
@@ -320,7 +321,7 @@ func (f *file) sync(step func() error) error {
 }
 
 func (f *file) SyncTo(length int64) (bool, error) {
-	if f.background && f.disk.mayRest() {
+	if f.restless || f.background && f.disk.mayRest() {
 		return false, f.synced(background.WriteBack(f.File, length))
 	}
 	whole, err := f.File.SyncTo(length)

@@ -53,7 +53,7 @@ func (c *Cursor) endGap() {
 // may have given Pebble rows there.
 func (c *Cursor) keepGaps() {
 	r, g := c.reader, c.reader.rows
-	if len(c.gaps.found) == 0 || r.db == nil || r.Err() != nil {
+	if len(c.gaps.found) == 0 || r.db == nil || g.frozen || r.Err() != nil {
 		return
 	}
 	g.mu.Lock()

@@ -13,6 +13,8 @@ import (
 type group struct {
 	db *DB
 	id uint64
+	// frozen says that it is that of a Frozen, and not the tables' own.
+	frozen bool
 
 	// batches counts those that are open. used says that there has been a reader since the last eviction.
 	batches atomic.Int32

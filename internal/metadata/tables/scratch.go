@@ -31,6 +31,12 @@ type scratch struct {
 
 	waiting changes
 	read    []byte
+
+	// These serve Batch.Changes.
+	hasher          Hasher
+	remembers       bool
+	remembered      map[string][]byte
+	rememberedBytes int
 }
 
 // sortedTable has the keys that were put in a table, up to an offset.
@@ -165,4 +171,6 @@ func (s *scratch) reset() {
 	clear(s.slots)
 	clear(s.written[:])
 	s.cleared, s.ranges, s.bytes, s.keys = nil, nil, 0, 0
+	s.remembers, s.rememberedBytes = false, 0
+	clear(s.remembered)
 }

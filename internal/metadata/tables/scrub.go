@@ -1,6 +1,7 @@
 package tables
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -9,6 +10,7 @@ import (
 	"io"
 	"io/fs"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"syscall"
@@ -124,11 +126,21 @@ func (f *file) writeSome(p []byte) (int, error) {
 }
 
 // tableFile is a file, and the keys of all the tables that lie in it.
-type tableFile struct{ first, last []byte }
+type tableFile struct {
+	first, last []byte
+	bytes       uint64
+}
+
+// leastScrubBytes are read by each ScrubSome, so it reads all the files of most nodes.
+const leastScrubBytes = 1 << 30
 
 // Scrub reads every file past Pebble's cache, and reports those that are damaged to Options.Damaged. pace is
 // called with the size of each before it is read, and may end the scrub. An error is not damage.
-func (db *DB) Scrub(pace func(bytes int64) error) error {
+func (db *DB) Scrub(pace func(bytes int64) error) error { return db.ScrubSome(1, pace) }
+
+// ScrubSome is Scrub of a share of the files' bytes, or of a GiB if that is more. Each call goes on where the last one ended, and
+// the first begins anywhere. Calls must not overlap.
+func (db *DB) ScrubSome(share float64, pace func(bytes int64) error) error {
 	if err := db.enter(); err != nil {
 		return err
 	}
@@ -142,7 +154,7 @@ func (db *DB) Scrub(pace func(bytes int64) error) error {
 	if err != nil {
 		return err
 	}
-	for _, path := range slices.Sorted(maps.Keys(files)) {
+	for _, path := range db.dueForScrub(files, share, leastScrubBytes) {
 		err := db.blameLasting(path, func() error { return db.scrubTable(path, pace) })
 		if !errors.Is(err, ErrDamaged) {
 			if errors.Is(err, syscall.EIO) {
@@ -162,6 +174,41 @@ func (db *DB) Scrub(pace func(bytes int64) error) error {
 		}
 	}
 	return unread
+}
+
+// dueForScrub goes by the order of the keys. In that of the files' numbers, it might never get past those that compactions keep making.
+// It always has those that could not be read the last time, since only time tells whether they are damaged.
+func (db *DB) dueForScrub(files map[string]tableFile, share float64, leastBytes uint64) (due []string) {
+	if len(files) == 0 {
+		return nil
+	}
+	paths := slices.SortedFunc(maps.Keys(files), func(a, b string) int {
+		return cmp.Or(slices.Compare(files[a].first, files[b].first), cmp.Compare(a, b))
+	})
+	var allBytes, dueBytes uint64
+	for _, file := range files {
+		allBytes += file.bytes
+	}
+	wantedBytes := max(uint64(share*float64(allBytes)), leastBytes)
+	if wantedBytes >= allBytes {
+		return paths
+	}
+	next := rand.IntN(len(paths))
+	if db.scrubFrom != nil {
+		next, _ = slices.BinarySearchFunc(paths, db.scrubFrom, func(path string, key []byte) int { return slices.Compare(files[path].first, key) })
+	}
+	db.scrubFrom = nil
+	for _, path := range slices.Concat(paths[next:], paths[:next]) {
+		// Files that begin at the same key go together, or the next call would begin at the first of them again.
+		isNext := db.scrubFrom == nil && dueBytes >= wantedBytes && !slices.Equal(files[path].first, files[due[len(due)-1]].first)
+		if isNext {
+			db.scrubFrom = slices.Clone(files[path].first)
+		}
+		if _, unread := db.unreadable.Load(path); db.scrubFrom == nil || unread {
+			due, dueBytes = append(due, path), dueBytes+files[path].bytes
+		}
+	}
+	return due
 }
 
 // Uses reports whether a table's file is still in use. One that a report names may have gone since.
@@ -187,6 +234,7 @@ func (db *DB) tableFiles() (map[string]tableFile, error) {
 		if slices.Compare(table.Largest.UserKey, file.last) > 0 {
 			file.last = table.Largest.UserKey
 		}
+		file.bytes += table.Size
 		files[path] = file
 	}
 	return files, err

@@ -1,6 +1,7 @@
 package tables
 
 import (
+	"bytes"
 	"iter"
 	"slices"
 )
@@ -74,34 +75,49 @@ func (s *sweep) appendPage(to []record) (_ []record, more bool) {
 // Unsorted yields the keys and the stored values of a view's rows, from one table on, in no order. It counts no Work.
 // They are valid until the next are yielded.
 func (r *Reader) Unsorted(firstTable byte) iter.Seq2[[]byte, []byte] {
-	return r.unsorted(firstTable, false)
+	return r.unsorted(span{tableSpan(int(firstTable)).lower, allKeys().upper}, false)
 }
 
-// Reachable is Unsorted without any row that a lookup or a scan would miss, since memory has gone wrong. Replicas compare these.
-func (r *Reader) Reachable(firstTable byte) iter.Seq2[[]byte, []byte] {
-	return r.unsorted(firstTable, true)
+// Reachable is Unsorted from lower up to, but not including, upper, and without any row that a lookup or a scan would miss, since
+// memory has gone wrong. Replicas compare these. However short the range, it goes through all that memory has of its tables.
+func (r *Reader) Reachable(lower, upper []byte) iter.Seq2[[]byte, []byte] {
+	return r.unsorted(span{lower, upper}, true)
 }
 
-func (r *Reader) unsorted(firstTable byte, reachable bool) iter.Seq2[[]byte, []byte] {
+func (r *Reader) unsorted(within span, reachable bool) iter.Seq2[[]byte, []byte] {
+	firstTable, lastTable := within.tables()
 	return func(yield func(key, raw []byte) bool) {
-		for table := int(firstTable); table < endOfKeys && r.readable(); table++ {
+		for table := firstTable; table <= lastTable && r.readable(); table++ {
+			inner := firstTable < table && table < lastTable
 			for each := range (sweep{reader: r, table: table, reachable: reachable}).records {
-				if each.isRow() && !yield(each.key(), each.value()) {
+				wanted := each.isRow() && (inner || within.has(each.key()))
+				if wanted && !yield(each.key(), each.value()) {
 					return
 				}
 			}
 		}
-		for first := int(firstTable); first < endOfKeys && r.readable(); first++ {
+		for first := firstTable; first <= lastTable && r.readable(); first++ {
 			end := first
-			for end < endOfKeys && !r.allWhole(end, end) {
+			for end <= lastTable && !r.allWhole(end, end) {
 				end++
 			}
-			if end > first && !r.onlyStored(span{tableSpan(first).lower, tableSpan(end - 1).upper}, yield) {
+			if end > first && !r.onlyStored(within.common(span{tableSpan(first).lower, tableSpan(end - 1).upper}), yield) {
 				return
 			}
 			first = end
 		}
 	}
+}
+
+// common is for two that overlap.
+func (s span) common(other span) span {
+	if bytes.Compare(other.lower, s.lower) > 0 {
+		s.lower = other.lower
+	}
+	if bytes.Compare(other.upper, s.upper) < 0 {
+		s.upper = other.upper
+	}
+	return s
 }
 
 // onlyStored yields the rows that Pebble has, and of which memory knows nothing. It reports whether it came to their end.

@@ -39,6 +39,8 @@ type Reader struct {
 	db   *DB // nil once closed, or if the tables were
 	rows *group
 	own  *scratch // nil in a view
+	// quiet says that what it reads is no reason to keep anything in memory.
+	quiet bool
 
 	moment
 	// gone finds the records that have died since then, by table.
@@ -134,6 +136,8 @@ func (r *Reader) Close() {
 	if r.reads > 0 {
 		r.db.reads.Add(r.reads)
 		r.db.seeks.Add(r.reads - r.nexts)
+	}
+	if r.reads > 0 && !r.quiet {
 		r.rows.sought(int64(r.reads-r.nexts), int64(r.misses))
 	}
 	r.db.readers.Add(-1)
@@ -263,6 +267,7 @@ func (r *Reader) latest(key []byte) (value []byte, found bool) {
 	var err error
 	r.own.read, found, err = r.db.lookUp(r.prefixed(key), r.own.read[:0])
 	r.Fail(err)
+	r.own.remember(key, r.own.read)
 	if r.reads++; !found {
 		r.misses++
 	}
@@ -274,7 +279,7 @@ const maxCopyBytes, maxCopiesBytes = 4 << 10, 64 << 10
 
 // keepCopy does nothing in a batch, which nearly always goes on to change what it reads.
 func (r *Reader) keepCopy(key, value []byte) {
-	if r.own == nil && len(value) > 0 && len(key)+len(value) <= maxCopyBytes && len(r.copies) < maxCopiesBytes {
+	if r.own == nil && !r.quiet && len(value) > 0 && len(key)+len(value) <= maxCopyBytes && len(r.copies) < maxCopiesBytes {
 		r.copies = appendRecord(slices.Grow(r.copies, 2*(recordHeadBytes+len(key)+len(value))), 0, key, value)
 	}
 }

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2"
 )
 
 // youth is for how long a change stays out of Pebble's sorted files, if the redo log has room. A row that is overwritten
@@ -34,6 +36,8 @@ type writer struct {
 	mu     sync.Mutex
 	next   chan struct{} // closed once what is committed now is durable
 	wanted bool          // somebody waits for that
+	// freezes wait for a flush that writes every change back.
+	freezes []chan *pebble.Iterator
 	// wantsAll has the next flush write back every change.
 	wantsAll atomic.Bool
 	// hasty has commits fail where they would wait for a flush.
@@ -185,6 +189,9 @@ func (w *writer) run() {
 			return
 		}
 		w.answer(done)
+		if len(w.waitingFreezes()) > 0 {
+			w.want() // On a full disk, that flush may have written nothing back.
+		}
 	}
 }
 
@@ -200,15 +207,20 @@ func (w *writer) answer(done chan struct{}) {
 // keepSaving reports false if the tables fail or close before it succeeds. Between two tries, a group whose damaged file
 // is in the way can be erased.
 func (w *writer) keepSaving() bool {
-	all := w.wantsAll.Swap(false)
+	freezes := w.waitingFreezes()
+	all := w.wantsAll.Swap(false) || len(freezes) > 0
 	for d, tries := w.db.disk, 0; ; time.Sleep(retryPause) {
 		w.awaitCompactions()
 		err := w.alone(func() error {
 			// On a full disk, adding to the redo log needs the least room and emptying it gives the most, so they take turns.
-			if tries++; d.full() && tries%2 == 0 {
+			tries++
+			if d.full() && tries%2 == 0 {
 				return w.save(w.written)
 			}
-			return w.save(w.dueForWriteBack(all || d.full()))
+			if err := w.save(w.dueForWriteBack(all || d.full())); err != nil {
+				return err
+			}
+			return w.serveFreezes(freezes)
 		})
 		if err == nil {
 			d.layBallast()

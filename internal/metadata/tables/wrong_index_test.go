@@ -24,7 +24,7 @@ func TestASweepNoticesThatTheIndexOrTheOrderHasLostARow(t *testing.T) {
 			defer r.Close()
 			r.ScanPrefix(key[:1]).Close()
 			swept := func() (rows int) {
-				for range r.Reachable(key[0]) {
+				for range r.Reachable([]byte{key[0]}, []byte{endOfKeys}) {
 					rows++
 				}
 				return rows
