@@ -266,7 +266,7 @@ func TestRotInAnIdleBackupIsFoundAndMended(t *testing.T) {
 		_, err = rotten.WriteAt([]byte("rot"), headerBytes+9)
 		must(t, err)
 		must(t, rotten.Close())
-		r.keepers[node].scrub(t.Context())
+		r.keepers[node].scrub(t.Context(), r.keepers[node].allChains())
 		if got := r.offer(node, header{someEntries, tiles, 0, 0, 1}); got.Index >= index {
 			t.Fatalf("after the scrub the keeper says %v", got)
 		}
@@ -287,7 +287,7 @@ func TestABackupWithABadSectorCanBeRecoveredFromOnceItIsMended(t *testing.T) {
 		r.awaitQuiet()
 		paths, _ := r.files(node)
 		r.disks[node].badFile.Store(paths[file])
-		r.keepers[node].scrub(t.Context())
+		r.keepers[node].scrub(t.Context(), r.keepers[node].allChains())
 		r.leader.post(r.leader.recheck)
 		r.awaitHeld(index, node)
 		r.awaitQuiet()

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"context"
 	"errors"
 	"math/rand/v2"
 	"slices"
@@ -18,6 +19,8 @@ const (
 	entriesPerBase  = 4
 	leastEntryBytes = 1 << 20
 	rowsBytes       = 256 << 10
+	// Rows of largeRowsBytes take seconds to send, for which they are frozen on the disk.
+	largeRowsBytes = 64 << 20
 
 	// A node sends so many bases at once: of those that only save room, of those without which a keeper has nothing,
 	// and of those for which a snapshot waits.
@@ -34,12 +37,37 @@ const (
 
 // outgrown reports whether a new base is due, or would be with so many times the entries.
 func (c *remoteCopy) outgrown(times int64) bool {
-	return c.outdated || c.held.GetUnreadable() || times*c.held.GetEntryBytes() > entriesPerBase*c.held.GetBaseBytes()+leastEntryBytes
+	return c.outdated || c.held.GetUnreadable() || times*c.held.GetEntryBytes() > c.dueBytes()+leastEntryBytes
+}
+
+// dueBytes is how much the entries may take. A large namespace goes by what a new base would take, and not by the old one. If it
+// keeps its history, its rows grow as fast as its entries, so a base would save no room and none is ever due. If it has been
+// thinned, one is due soon.
+func (c *remoteCopy) dueBytes() int64 {
+	baseBytes := c.held.GetBaseBytes()
+	if max(baseBytes, c.rowsBytes) < largeRowsBytes {
+		return entriesPerBase * baseBytes
+	}
+	return max(entriesPerBase*c.rowsBytes, baseBytes/entriesPerBase)
+}
+
+// measure says how large a group's rows are, but spares one that has little in its backup the cost of asking.
+func (s *Source) measure(g *group) {
+	mayBeDue := slices.ContainsFunc(g.copies, func(c *remoteCopy) bool {
+		return c.needsBase() || c.held.GetEntryBytes() > leastEntryBytes/2 || c.outdated
+	})
+	if mayBeDue && time.Since(g.measuredAt) >= s.Every {
+		g.rowsBytes, g.measuredAt = s.replicas.RowsBytes(g.id), time.Now()
+	}
+	for _, c := range g.copies {
+		c.rowsBytes = g.rowsBytes
+	}
 }
 
 // considerBase sends one if it is due. A keeper for which one soon will be gets it too, so that the rows are read once.
 func (s *Source) considerBase(g *group) {
 	var takers []*remoteCopy
+	s.measure(g)
 	leastBase := s.replicas.LeastBase(g.id)
 	for _, c := range g.copies {
 		c.outdated = c.held.GetIndex() > 0 && c.held.BaseIndex < leastBase
@@ -81,6 +109,10 @@ func (s *Source) BasesUnderWay(visit func(group, index uint64)) {
 func (s *Source) beginBase(g *group, takers []*remoteCopy, urgent bool) {
 	sending := &baseUnderWay{g.id, g.goal}
 	s.underWay.Store(sending, nil)
+	if g.rowsBytes >= largeRowsBytes {
+		s.beginLargeBase(g, takers, urgent, sending)
+		return
+	}
 	rows, err := s.replicas.Export(g.id)
 	if err != nil {
 		s.underWay.Delete(sending)
@@ -88,6 +120,39 @@ func (s *Source) beginBase(g *group, takers []*remoteCopy, urgent bool) {
 		return
 	}
 	s.bases++
+	s.sendRows(g, takers, urgent, sending, rows)
+}
+
+// beginLargeBase has the rows frozen while the source goes on with the other groups.
+func (s *Source) beginLargeBase(g *group, takers []*remoteCopy, urgent bool, sending *baseUnderWay) {
+	s.bases++
+	for _, c := range takers {
+		c.basing = true
+	}
+	s.helpers.Go(func() {
+		rows, err := s.replicas.ExportFrozen(s.ctx, g.id)
+		if err != nil {
+			s.underWay.Delete(sending)
+			s.Log.Debug("a namespace's rows cannot be backed up yet", "group", g.id, "error", err)
+			s.post(func() {
+				s.bases--
+				for _, c := range takers {
+					c.basing, c.baseAfter = false, time.Now().Add(s.Every)
+				}
+			})
+			return
+		}
+		keepOpen := context.AfterFunc(s.ctx, rows.Close) // The source may end before it hears of them.
+		s.post(func() {
+			if keepOpen() {
+				s.sendRows(g, takers, urgent, sending, rows)
+			}
+		})
+	})
+}
+
+// sendRows closes them at the end.
+func (s *Source) sendRows(g *group, takers []*remoteCopy, urgent bool, sending *baseUnderWay, rows consensus.Export) {
 	var sendings sync.WaitGroup
 	outlets := make([]outlet, len(takers))
 	for i, c := range takers {

@@ -77,6 +77,8 @@ type chain struct {
 
 	folder
 	group uint64
+	// largeBytes is the size from which on it is never read whole under the lock, unless it has shown damage (large.go).
+	largeBytes int64
 	// size is for the metrics, which do not wait for the lock.
 	size atomic.Int64
 
@@ -84,6 +86,8 @@ type chain struct {
 	parts []*part
 	// read says that the parts are as their files were found. Until then they have only their serials.
 	read bool
+	// skimmed says that some large file has been read only at its ends since the start.
+	skimmed bool
 	// unread is why some could not be read then, which may pass.
 	unread     error
 	lastSerial uint64
@@ -126,6 +130,9 @@ func (c *chain) scan(p *part) error {
 		return err
 	}
 	defer file.Close()
+	if !c.read && p.trusted == inherited && c.skim(p, file) {
+		return c.inherit(p, file)
+	}
 	for room := []byte(nil); p.trusted == inherited || p.bytes < p.trusted; {
 		h, record, err := readRecord(file, p.bytes, c.group, room)
 		if err != nil && !errors.Is(err, errDamaged) {

@@ -38,6 +38,8 @@ type remoteCopy struct {
 	failed, baseFailed *backuppb.Holding
 	basing             bool
 	baseAfter          time.Time
+	// rowsBytes is that of its group.
+	rowsBytes int64
 }
 
 func (c *remoteCopy) doubt() { c.sure, c.doubts = false, c.doubts+1 }

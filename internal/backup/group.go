@@ -44,6 +44,9 @@ type group struct {
 	unmet   []goal
 	copies  []*remoteCopy
 	records []run
+	// rowsBytes is about what a new base would take, as of measuredAt.
+	rowsBytes  int64
+	measuredAt time.Time
 }
 
 type goal struct {

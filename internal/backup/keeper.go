@@ -60,6 +60,8 @@ type Keeper struct {
 	opened   bool
 	// borrowedBytes have been written since the disk last had its whole reserve free.
 	borrowedBytes atomic.Int64
+	// largeBytes is maxVerifiedBytes, but in tests.
+	largeBytes int64
 
 	mu         sync.Mutex
 	chains     map[uint64]*chain
@@ -67,8 +69,11 @@ type Keeper struct {
 }
 
 // Keep answers other nodes from now on. It touches no disk until it is asked something.
-func Keep(config KeeperConfig) *Keeper {
+func Keep(config KeeperConfig) *Keeper { return keep(config, maxVerifiedBytes) }
+
+func keep(config KeeperConfig, largeBytes int64) *Keeper {
 	k := &Keeper{KeeperConfig: config, requests: make(chan struct{}, maxRequests), disk: background.NewTurn(), chains: map[uint64]*chain{}}
+	k.largeBytes = largeBytes
 	k.handle(kindParcel, k.answerParcel)
 	k.handle(kindFetch, k.answerFetch)
 	return k
@@ -128,7 +133,7 @@ func (k *Keeper) chain(group uint64) *chain {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if k.chains[group] == nil {
-		k.chains[group] = &chain{folder: folder{k.FS, k.Dir}, group: group}
+		k.chains[group] = &chain{folder: folder{k.FS, k.Dir}, group: group, largeBytes: k.largeBytes}
 	}
 	return k.chains[group]
 }
@@ -235,7 +240,7 @@ func (k *Keeper) take(item *backuppb.Item, verify bool, noRoom error) (*backuppb
 	c := k.chain(item.Group)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if !c.read || verify && (c.size.Load() <= maxVerifiedBytes || c.unread != nil) {
+	if !c.read || verify && (c.size.Load() <= c.largeBytes || c.unread != nil) {
 		if err := c.verify(); err != nil {
 			return nil, err
 		}

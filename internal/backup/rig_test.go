@@ -53,6 +53,8 @@ func (s state) apply(command consensus.Command) {
 // history is a group whose leader is on node 1.
 type history struct {
 	leastBase atomic.Uint64
+	// rowsBytes is what it says that its rows take, and frozen counts the exports of frozen ones.
+	rowsBytes, frozen atomic.Int64
 
 	mu        sync.Mutex
 	rows      state
@@ -135,6 +137,13 @@ func (h *history) Export(uint64) (consensus.Export, error) {
 	}
 	return consensus.Export{Position: consensus.Position{Index: h.applied, Term: 1}, Each: each, Close: func() {}}, nil
 }
+
+func (h *history) ExportFrozen(_ context.Context, group uint64) (consensus.Export, error) {
+	h.frozen.Add(1)
+	return h.Export(group)
+}
+
+func (h *history) RowsBytes(uint64) int64 { return h.rowsBytes.Load() }
 
 type disk struct {
 	*vfs.MemFS

@@ -16,11 +16,13 @@ import (
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 )
 
-// Replicas is what a source needs of its node's groups. The first three are those of a consensus.Host.
+// Replicas is what a source needs of its node's groups. The first five are those of a consensus.Host.
 type Replicas interface {
 	Status(group uint64) (consensus.Status, bool)
 	ReadApplied(group, after, upTo uint64, maxBytes int, visit func(consensus.Command)) (consensus.Position, error)
 	Export(group uint64) (consensus.Export, error)
+	ExportFrozen(ctx context.Context, group uint64) (consensus.Export, error)
+	RowsBytes(group uint64) int64
 	// Logged is at least as new as an earlier Status.
 	Logged(group uint64) (logged Logged, open bool)
 	// LeastBase is the entry before which a base would keep an upgrade from being finished, or 0.

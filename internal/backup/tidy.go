@@ -3,6 +3,8 @@ package backup
 import (
 	"context"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/background"
@@ -19,6 +21,9 @@ const (
 
 // Run scrubs the backups, and removes those that are no longer needed, until the context ends.
 func (k *Keeper) Run(ctx context.Context) {
+	var scrubbing sync.WaitGroup
+	defer scrubbing.Wait()
+	var busy atomic.Bool // The scrub of a large backup takes hours, which tidying does not wait for.
 	for scrubbed := time.Now(); ; {
 		if background.Sleep(ctx, roundsPerTidying*k.Every); ctx.Err() != nil {
 			return
@@ -27,16 +32,31 @@ func (k *Keeper) Run(ctx context.Context) {
 			continue // Whoever sends this store a backup is told why.
 		}
 		k.tidy(ctx)
+		if busy.Load() {
+			continue
+		}
+		due := k.allChains()
 		if time.Since(scrubbed) >= k.ScrubEvery {
-			k.scrub(ctx)
 			scrubbed = time.Now()
+		} else {
+			due = slices.DeleteFunc(due, func(c *chain) bool { return !c.wasSkimmed() })
+		}
+		if len(due) > 0 {
+			busy.Store(true)
+			scrubbing.Go(func() {
+				defer busy.Store(false)
+				k.scrub(ctx, due)
+			})
 		}
 	}
 }
 
 // scrub only finds damage. The leader asks as often what the store holds, and sends what it lacks.
-func (k *Keeper) scrub(ctx context.Context) {
-	for _, c := range k.allChains() {
+func (k *Keeper) scrub(ctx context.Context, chains []*chain) {
+	for _, c := range chains {
+		if ctx.Err() != nil || k.isSound(ctx, c) {
+			continue
+		}
 		began := time.Now()
 		c.mu.Lock()
 		before := endOf(c.whole())
@@ -46,9 +66,7 @@ func (k *Keeper) scrub(ctx context.Context) {
 		if after < before {
 			k.Log.Warn("a namespace's backup is damaged, and its leader will send it again", "group", c.group, "error", err)
 		}
-		if background.Sleep(ctx, restFactor*time.Since(began)); ctx.Err() != nil {
-			return
-		}
+		background.Sleep(ctx, restFactor*time.Since(began))
 	}
 }
 

@@ -40,7 +40,7 @@ func (s *site) countHeavyWork(record slog.Record) {
 		s.logTrims++
 	case "a snapshot has arrived":
 		record.Attrs(func(a slog.Attr) bool {
-			if a.Key == "chunks" && a.Value.Int64() > 1 {
+			if (a.Key == "chunks" || a.Key == "pieces") && a.Value.Int64() > 1 {
 				s.longSnapshots++
 			}
 			return true

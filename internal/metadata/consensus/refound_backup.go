@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -55,6 +56,38 @@ func (h *Host) Export(group uint64) (Export, error) {
 	if err != nil {
 		return Export{}, err
 	}
+	return exportOf(rows), nil
+}
+
+// ExportFrozen is Export for rows that take long to read. It may wait some seconds, and then keeps nothing in memory.
+func (h *Host) ExportFrozen(ctx context.Context, group uint64) (Export, error) {
+	r, err := h.running(group)
+	if err == nil {
+		err = cmp.Or(r.mayBeSource(), r.barredError())
+	}
+	if err != nil {
+		return Export{}, err
+	}
+	frozen, err := h.db.Freeze(ctx, group)
+	if err != nil {
+		return Export{}, err
+	}
+	export := exportOf(frozen.View())
+	export.Close() // It has served to find the entry.
+	export.Each = func(visit func(key, value []byte) error) error {
+		lower, upper := machineKeys()
+		return frozen.Each(lower, upper, func(key, raw []byte) error { return visit(key, raw[min(len(raw), 1):]) })
+	}
+	export.Close = frozen.Close
+	// Rows are only erased or replaced after their replica has stopped.
+	if err := cmp.Or(r.stopped(), r.mayBeSource()); err != nil || export.Index == 0 {
+		frozen.Close()
+		return Export{}, cmp.Or(err, errors.New("the rows name no entry"))
+	}
+	return export, nil
+}
+
+func exportOf(rows *tables.Reader) Export {
 	applied := &consensuspb.Applied{}
 	if !rows.Get([]byte(appliedKey), applied) {
 		rows.Fail(errors.New("the rows name no entry"))
@@ -67,7 +100,7 @@ func (h *Host) Export(group uint64) (Export, error) {
 		}
 		return rows.Err()
 	}
-	return Export{Position{applied.Index, applied.Term}, each, rows.Close}, nil
+	return Export{Position{applied.Index, applied.Term}, each, rows.Close}
 }
 
 // ReadApplied visits the commands after one entry and up to another, or the first maxBytes or so of them, and returns the last entry

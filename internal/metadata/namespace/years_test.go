@@ -29,7 +29,7 @@ func yearsTraffic() traffic {
 func BenchmarkYears(t *testing.B) {
 	hugepages.Prefer(2 << 30) // As a node does.
 	m, dir := yearsTraffic(), t.TempDir()
-	db, err := tables.Open(tables.Options{Dir: dir, Parts: schema.Parts(), Unordered: schema.Unordered(), MemoryBytes: m.tableBytes})
+	db, err := tables.Open(tables.Options{Dir: dir, Parts: schema.Parts(), Unordered: schema.Unordered(), History: schema.History(), MemoryBytes: m.tableBytes})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -16,8 +16,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/bloom"
-	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tidewater-imaging/varve/internal/base/compaction"
@@ -58,6 +56,7 @@ type DB struct {
 	disk     *disk
 	dir      string
 	writer   *writer
+	layout   layout
 	newFiles atomic.Uint64 // names the files of write-backs and imports
 
 	groups      sync.Map    // ID → *group
@@ -116,6 +115,8 @@ type Options struct {
 	Parts []string
 	// Unordered names the tables that no commit and no request scans. Memory leaves their keys unsorted, so a scan may take seconds to begin.
 	Unordered []byte
+	// History names the tables that grow for ever, and are seldom read. A large group's are compressed harder.
+	History []byte
 }
 
 // Open opens the tables, or creates them. If it is their files that are at fault, the error is an ErrDamaged.
@@ -134,12 +135,13 @@ func Open(o Options) (*DB, error) {
 	memoryBytes := cmp.Or(o.MemoryBytes, DefaultMemoryBytes)
 	db.writer = newWriter(db, memoryBytes, o.Parts)
 	db.disk.dropRedo = db.writer.wantAll
-	db.options = pebbleOptions(db.disk)
+	db.options = pebbleOptions(db.disk, &db.layout)
 	db.options.CacheSize = max(memoryBytes/blockCacheShare, leastBlockCacheBytes)
 	db.memory.writer, db.memory.maxFilterBytes = db.writer, memoryBytes/filtersShare
 	db.memory.maxBytes = memoryBytes - memoryBytes/blockCacheShare - db.memory.maxFilterBytes - db.writer.generationBytes
 	// With less, a table's filter would not fit, and each lookup would read it anew.
 	db.options.CacheSize = max(db.options.CacheSize, 512<<10)
+	db.layout.history, db.layout.compressedBytes, db.layout.filteredBytes = o.History, memoryBytes/compressedShare, filteredCaches*db.options.CacheSize
 	err := errors.Join(o.FS.RemoveAll(o.FS.PathJoin(o.Dir, importFolder)), o.FS.RemoveAll(o.FS.PathJoin(o.Dir, writeBackFolder)))
 	if err == nil {
 		dropOptions(o.FS, o.Dir)
@@ -159,6 +161,7 @@ func Open(o Options) (*DB, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open tables in %s: %w", o.Dir, errors.Join(err, db.Close()))
 	}
+	db.measure(db.pebble.Metrics())
 	db.disk.opened.Store(true)
 	db.disk.layBallast()
 	db.users.Go(db.writer.run)
@@ -176,7 +179,7 @@ func dropOptions(files vfs.FS, dir string) {
 	}
 }
 
-func pebbleOptions(d *disk) *pebble.Options {
+func pebbleOptions(d *disk, l *layout) *pebble.Options {
 	o := &pebble.Options{
 		FS:                    d,
 		Logger:                pebbleLogger{d},
@@ -199,15 +202,7 @@ func pebbleOptions(d *disk) *pebble.Options {
 	o.Experimental.CompactionScheduler = compaction.NewScheduler()
 	// Small files in the level below let a compaction rewrite little more than the part that it is about.
 	o.TargetFileSizes[0], o.TargetFileSizes[1] = 8<<20, 8<<20
-	for level := range o.Levels {
-		o.Levels[level].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
-		// Rows are mostly hashes and random IDs, and a block that is not compressed is cheap to read again.
-		// Compression would save some disk, which was not measured, and took 8% of the tables' benchmark (journal 53). Turn it
-		// on only if meta disks run short before their cores do.
-		o.Levels[level].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
-		// One index block serves a whole table, which spares each point read a level of index.
-		o.Levels[level].IndexBlockSize = 256 << 10
-	}
+	l.apply(o)
 	// Under churn every file has many tombstones, and the default would double the work of compactions to be rid of them early.
 	o.Experimental.TombstoneDenseCompactionThreshold = 0.7
 	o.EnsureDefaults()

@@ -21,6 +21,10 @@ type newFiles struct {
 	folder   string
 	category vfs.DiskWriteCategory
 	level    int // whose settings the files have
+	// compression, if set, is that of every file. isPacked says that the one being written has the slower kind.
+	compression *sstable.CompressionProfile
+	isPacked    bool
+	unfiltered  bool
 
 	paths  []string
 	writer *sstable.Writer
@@ -51,14 +55,15 @@ func (f *newFiles) deleteRange(group uint64, s span) {
 
 // ready begins every write.
 func (f *newFiles) ready(group uint64, key []byte) bool {
+	f.key = appendKey(f.key[:0], group, key)
 	if f.err == nil && f.writer == nil {
 		f.err = f.begin()
 	}
-	f.key = appendKey(f.key[:0], group, key)
 	f.writes++
 	return f.err == nil
 }
 
+// begin chooses the file's compression by its first key.
 func (f *newFiles) begin() error {
 	db := f.db
 	dir := db.disk.PathJoin(db.dir, f.folder)
@@ -74,6 +79,11 @@ func (f *newFiles) begin() error {
 	// To sync the whole file at once would hold up the log's syncs.
 	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: db.options.BytesPerSync})
 	options := db.options.MakeWriterOptions(f.level, db.options.FormatMajorVersion.MaxTableFormat())
+	options.Compression = cmp.Or(f.compression, db.layout.compressionOf(f.level, f.key))
+	f.isPacked = options.Compression == sstable.ZstdCompression
+	if f.unfiltered {
+		options.FilterPolicy = pebble.NoFilterPolicy
+	}
 	f.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(file), options)
 	return nil
 }

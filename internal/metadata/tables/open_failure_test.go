@@ -26,7 +26,7 @@ func TestPebbleIsNotToldOfAFailureAtTheEndOfItsOpening(t *testing.T) {
 			return nil
 		})
 		d := newDisk(Options{FS: fs, Dir: db.dir, Log: db.disk.log})
-		opened, err := pebble.Open(db.dir, pebbleOptions(d))
+		opened, err := pebble.Open(db.dir, pebbleOptions(d, &layout{}))
 		if err != nil || !errors.Is(d.failure(), syscall.EIO) {
 			t.Fatalf("at %s Pebble hears of %v, and the tables' failure is %v", path, err, d.failure())
 		}

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -76,13 +77,18 @@ type Piece struct {
 
 // Piece begins one. Close it, kept or not.
 func (db *DB) Piece(of Copy, number int) *Piece {
-	return &Piece{of: of, number: number, files: newFiles{db: db, folder: importFolder, category: pieceCategory, level: len(db.options.Levels) - 1}}
+	// Only a large group comes in pieces, so they are laid out as for large tables, whatever these have so far.
+	files := newFiles{db: db, folder: importFolder, category: pieceCategory, level: len(db.options.Levels) - 1, compression: sstable.SnappyCompression, unfiltered: true}
+	return &Piece{of: of, number: number, files: files}
 }
 
 // PutRaw adds a row as Frozen.Each gave it. Keys must rise.
 func (p *Piece) PutRaw(key, raw []byte) error {
 	if table := tableOf(key); table == 0 || table == endOfKeys || len(raw) == 0 {
 		return fmt.Errorf("key %q is not that of a machine's row", key)
+	}
+	if p.sum.Rows == 0 && p.files.db.layout.isHistory(key) {
+		p.files.compression = sstable.ZstdCompression
 	}
 	p.files.set(p.of.Group, key, raw)
 	p.sum = p.sum.Plus(p.hasher.Of(key, raw))

@@ -45,7 +45,9 @@ func (db *DB) Cuts(group uint64, lower []byte, rangeBytes int64, most int) (cuts
 	for _, file := range files {
 		start := file.Smallest.UserKey
 		isLater := bytes.Compare(start, first) > 0 && bytes.Compare(start, end) < 0
-		if isLater && gathered >= rangeBytes && len(cuts) < most {
+		// A range that has history has little else, so that it can be compressed as that is.
+		isOtherKind := isLater && gathered > 0 && db.layout.isHistory(start[prefixBytes:]) != db.layout.isHistory(first[prefixBytes:])
+		if (isOtherKind || isLater && gathered >= rangeBytes) && len(cuts) < most {
 			cuts, first, gathered = append(cuts, bytes.Clone(start[prefixBytes:])), start, 0
 		}
 		gathered += int64(file.Size)

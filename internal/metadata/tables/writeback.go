@@ -22,7 +22,7 @@ func (f *flush) beginWriteBack(g *group, upTo generation) *sortedChanges {
 	g.rewrites++
 	return &sortedChanges{
 		files: &f.rows, group: g.id, parts: append([]string{""}, f.parts...), leastPartBytes: uint64(f.generationBytes / leastPartShare),
-		ahead: g.cleared, added: additions{to: [...]*filter{g.filter, g.nextFilter}},
+		table: -1, ahead: g.cleared, added: additions{to: [...]*filter{g.filter, g.nextFilter}},
 	}
 }
 
@@ -37,6 +37,8 @@ type sortedChanges struct {
 	ahead     spans
 	clearedTo []byte
 	added     additions
+	// table is that of the last key, or -1.
+	table int
 }
 
 func (s *sortedChanges) write(key, value []byte) {
@@ -70,8 +72,15 @@ func (s *sortedChanges) clearUpTo(key []byte) {
 	}
 }
 
-// reach ends the file if a key begins another part.
+// reach ends the file if a key begins another part, or is compressed in another way.
 func (s *sortedChanges) reach(key []byte) {
+	if table := tableOf(key); table != s.table {
+		isPacked := s.files.db.layout.packed.Load().around(appendKey(nil, s.group, key)) != nil
+		if isPacked != s.files.isPacked {
+			s.files.endBeyond(0)
+		}
+		s.table = table
+	}
 	for ; len(s.parts) > 0 && s.parts[0] <= string(key); s.parts = s.parts[1:] {
 		s.files.endBeyond(s.leastPartBytes)
 	}

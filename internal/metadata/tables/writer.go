@@ -266,7 +266,9 @@ func (w *writer) dueForWriteBack(all bool) generation {
 // awaitCompactions keeps level 0 shallow. Pebble's own limit holds back only the writes that go through its memtable.
 func (w *writer) awaitCompactions() {
 	for d := w.db.disk; !d.closing.Load() && d.failure() == nil; time.Sleep(retryPause) {
-		depth := w.db.pebble.Metrics().Levels[0].Sublevels
+		metrics := w.db.pebble.Metrics()
+		w.db.measure(metrics)
+		depth := metrics.Levels[0].Sublevels
 		if d.compactionsBehind.Store(depth >= maxSublevels/4); depth < maxSublevels {
 			return
 		}

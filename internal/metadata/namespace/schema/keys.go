@@ -76,6 +76,9 @@ func Parts() []string {
 // Unordered names the tables that only an audit or a snapshot scans.
 func Unordered() []byte { return []byte{Blocks} }
 
+// History names the tables that have most of what a kept version costs, and that no commit reads.
+func History() []byte { return []byte{Versions} }
+
 // NumberedBytes is the length of a table's byte and one number.
 const NumberedBytes = 1 + 8
 
