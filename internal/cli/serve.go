@@ -69,7 +69,7 @@ func (a *app) serveCommand() *cobra.Command {
 	flags.DurationVar(&config.RepairAfter, "repair-after", 0, "how long a node may be down before its shards are rebuilt (default 10m)")
 	flags.DurationVar(&config.ReplaceAfter, "replace-after", 0, "how long a node may be down before its small replicas are replaced, and must be up to get its share; from 1m on, large ones wait up to 10m (default 1m)")
 	flags.DurationVar(&config.RecodeAfter, "recode-after", 0, "how long small blocks stay copies before they are re-coded (default 10m)")
-	flags.DurationVar(&config.ScrubEvery, "scrub-every", 0, "how often every shard is read and checked (default 336h)")
+	flags.DurationVar(&config.ScrubEvery, "scrub-every", 0, "how often every shard, and every row of a large namespace, is read and checked (default 336h)")
 	flags.DurationVar(&config.CompareEvery, "compare-every", 0, "how often replicas compare digests, and logs and tables are scrubbed (default 6h)")
 	flags.Var(valueFlag("SIZE", &config.RepairBytesPerSecond, parseSize), "repair-budget", "bytes a second that this store may move for repair (default 64MiB)")
 	flags.DurationVar(&config.Tick, "tick", 0, "Raft's tick; an election starts after 10 to 20 (default 50ms)")

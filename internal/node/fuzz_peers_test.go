@@ -160,10 +160,12 @@ func (s *stranger) requests() []peerRequest {
 		{kind: transport.KindBackup + 2, reach: governs, message: &backuppb.Marks{Marks: []*backuppb.Mark{{Group: group}, {Group: group, Index: 2}}}},
 		{kind: transport.KindConsensus + 3, reach: governs, message: &consensuspb.Notes{Notes: []*consensuspb.Note{note}}},
 		{kind: transport.KindReplicas + 1, message: &fleetpb.Sizes{Sizes: []*fleetpb.Size{{Namespace: s.ns.Id, Bytes: 1 << 30}}}},
+		{kind: transport.KindConsensus + 9, message: &consensuspb.Urge{Group: group}},
+		{kind: transport.KindConsensus + 10, reach: governs, message: &consensuspb.CopyStep{Header: snapshot, Pieces: 1}, body: []byte{}},
 	}...)
 }
 
-const peerRequests, backedUpGroup = 48, 5
+const peerRequests, backedUpGroup = 50, 5
 
 // backedUpEntry has a record with one empty entry, for a namespace that the yard lacks.
 func backedUpEntry() *backuppb.Parcel {

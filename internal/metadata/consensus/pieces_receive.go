@@ -180,8 +180,9 @@ func (h *Host) installPieces(ctx context.Context, c tables.Copy, step *consensus
 		whole = whole.Plus(sum)
 	}
 	defer h.dropCopies(func(other tables.Copy) bool { return other == c })
-	rows, err := h.beginImport(step.Header)
+	rows := h.db.Import(c.Group)
 	defer rows.Close()
+	err = putOwnRows(rows, step.Header)
 	if err == nil {
 		err = rows.Put([]byte(tallyKey), &consensuspb.Tally{Index: step.Header.Applied.Index, Whole: sumToWire(whole)})
 	}

@@ -33,9 +33,9 @@ func (h *Host) receiveSnapshot(ctx context.Context, from transport.Peer, encoded
 	}
 	defer func() { <-h.receiving }()
 
-	rows, err := h.beginImport(header)
+	rows := h.db.Import(header.Group)
 	defer rows.Close()
-	if err != nil {
+	if err := putOwnRows(rows, header); err != nil {
 		return err
 	}
 	chunks, in := 0, importer{rows: rows, body: body}
@@ -70,14 +70,13 @@ func (h *Host) admitSnapshot(from transport.Peer, header *consensuspb.SnapshotHe
 	return r != nil && err == nil, err
 }
 
-// beginImport puts the replica's own rows. The import must be closed, even after an error.
-func (h *Host) beginImport(header *consensuspb.SnapshotHeader) (*tables.Import, error) {
-	rows := h.db.Import(header.Group)
+// putOwnRows begins an import.
+func putOwnRows(rows *tables.Import, header *consensuspb.SnapshotHeader) error {
 	err := rows.Put([]byte(appliedKey), header.Applied)
 	if err == nil && header.Origin != 0 {
 		err = rows.Put([]byte(copiedKey), &consensuspb.Copied{Origin: header.Origin})
 	}
-	return rows, err
+	return err
 }
 
 // behind returns the replica that the snapshot is for, or nil with no error if that has no need of it.
