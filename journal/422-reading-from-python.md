@@ -11,3 +11,12 @@ The usual head is now read directly, which took 500 ranges from 0.67 to 0.83 s d
 
 **Writes.** Only `upload` and fsspec skipped stored blocks, and only from 32 MiB. Now every write of 4 MiB does. New data pays a first reading, on four threads, and three questions.
 
+**The figures** are from `lab/bench/reads.py`, with a file of 1 GiB and three runs each in turn. Only the first column is from a quiet machine, and it is from before the change to the heads. The others had a load of over 150 on 32 cores, so only their ratios count.
+
+| fsspec; s3fs | near, quiet | near, crowded | 20 ms away, crowded |
+| --- | --- | --- | --- |
+| streaming, MB/s | 754, 765, 754; 357, 367, 351 | 658, 597, 649; 314, 149, 233 | 172, 159, 271; 89, 94, 138 |
+| ranges of 64 KiB, a second | 988, 1,205, 1,130; 583, 652, 602 | 478, 493, 527; 195, 211, 198 | 997, 1,105, 951; 247, 293, 262 |
+| a seek and 4 KiB, a second | 450, 575, 509; 8, 10, 8 | 108, 114, 58; 3, 3, 3 | 43, 42, 42; 5, 6, 6 |
+
+So twice s3fs's rate is met but for streaming from afar, which had 1.7 to 2.0 times and needs a quiet run. s3fs had its default cache, which fetches 50 MiB at each seek.

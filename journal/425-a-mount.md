@@ -22,3 +22,11 @@ A gateway of an earlier release gives no slices' hashes, and whole blocks are fe
 
 **Tried by hand:** `from_pretrained` of all-MiniLM-L6-v2 gave the same outputs as from a local folder, rasterio the same window, and a PyTorch loader of four processes all 20,000 files. go-fuse's splicing logged an error for each MiB, and is off.
 
+**The figures** are from `lab/bench/mounts.py`: three runs each in turn, with an empty cache, at a load of over 150 on 32 cores. They vary too much to show more than the order.
+
+| | `varve mount` | `rclone mount` | `varve get` |
+| --- | --- | --- | --- |
+| random files of 8 KB, a second | 151; 1,621; 1,439 | 34; 71; 59 | |
+| streaming, MB/s | 386; 696; 592 | 34; 56; 137 | 791; 274; 205 |
+
+Ten times rclone's rate, and 80% of `get`'s, were each met in the last two runs and missed in the first.
