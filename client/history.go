@@ -20,8 +20,9 @@ type LogEntry struct {
 	Time   time.Time `json:"time,omitzero"`
 	Author string    `json:"author"`
 	// Committer is the name of the key that made the commit. Unlike the author, it cannot be chosen.
-	Committer string `json:"committer"`
-	Message   string `json:"message"`
+	Committer string            `json:"committer"`
+	Message   string            `json:"message"`
+	Labels    map[string]string `json:"labels"`
 	// Changes is how many paths the commit changed.
 	Changes uint64 `json:"changes"`
 	// Action is written or deleted, in a file's log.
@@ -39,6 +40,8 @@ type LogEntry struct {
 type LogOptions struct {
 	// Limit bounds the entries in all. 0 means as far back as versions are retained.
 	Limit int
+	// Labels keeps to the commits that have them all. Each is KEY=VALUE, or a KEY with any value.
+	Labels []string
 }
 
 // Log yields, newest first from the address's version, the commits that changed a file, or anything in a folder, or with an
@@ -74,7 +77,7 @@ func (c *Client) log(ctx context.Context, of Address, options LogOptions) iter.S
 			return
 		}
 		limit := min(cmp.Or(max(options.Limit, 0), maxLogPage), maxLogPage)
-		in := &varvepb.LogRequest{Namespace: of.Namespace, Ref: of.Ref, Path: of.Path, Limit: uint32(limit)}
+		in := &varvepb.LogRequest{Namespace: of.Namespace, Ref: of.Ref, Path: of.Path, Limit: uint32(limit), Labels: options.Labels}
 		for yielded := 0; ; {
 			var out varvepb.LogResponse
 			if err := c.query(ctx, c.near(of.Namespace), "Log", in, &out); err != nil {
@@ -97,6 +100,7 @@ func decodeEntry(e *varvepb.LogEntry) LogEntry {
 	return LogEntry{
 		Version: e.GetVersion(), Time: decodeTime(e.GetUnixMs()), Author: e.GetAuthor(), Committer: e.GetCommitter(), Message: e.GetMessage(),
 		Changes: e.GetChanges(), Action: e.GetAction(), Expired: e.GetExpired(), KeptIn: e.GetKeptIn(), Thinned: e.GetThinned(),
+		Labels: names.SplitLabels(e.GetLabels()),
 	}
 }
 

@@ -41,6 +41,8 @@ type Settings struct {
 	QuotaBytes *uint64 `json:"quota_bytes"`
 	// HardCap says whether MaxStagedBytes also stops a job that is still being written. Unset, it does only if that is below 16 GiB.
 	HardCap *bool `json:"hard_cap"`
+	// Protected lets only the namespace's admins make versions, and a writer remove only its own branches.
+	Protected *bool `json:"protected,omitempty"`
 }
 
 // Namespace describes a namespace as it is now.
@@ -55,6 +57,8 @@ type Namespace struct {
 	ThinnedVersions uint64 `json:"thinned_versions"`
 	// Recoveries have left gaps among those. They are oldest first.
 	Recoveries []Recovery `json:"recoveries,omitempty"`
+	// ClusterLevel is 0 below level 3.
+	ClusterLevel uint32 `json:"-"`
 	// Mirror is set while it is being filled from another cluster, and takes no writes.
 	Mirror *Mirror `json:"mirror,omitempty"`
 	// Limited is set if the access key reads or writes only a part of it. What counts the rest may then be left out.
@@ -267,7 +271,7 @@ func (c *Client) namespaceID(ctx context.Context, name string) (uint64, error) {
 }
 
 func (s Settings) encode() (*varvepb.Settings, error) {
-	out := &varvepb.Settings{KeepVersions: s.KeepVersions, QuotaBytes: s.QuotaBytes, HardCap: s.HardCap}
+	out := &varvepb.Settings{KeepVersions: s.KeepVersions, QuotaBytes: s.QuotaBytes, HardCap: s.HardCap, Protected: s.Protected}
 	if s.Protection != "" {
 		out.Protection = &s.Protection
 	}
@@ -320,6 +324,7 @@ func decodeNamespace(ns *varvepb.Namespace) Namespace {
 		ThinnedVersions: ns.ThinnedVersions,
 		Oldest:          ns.Oldest, HistoricalBytes: ns.HistoricalBytes, StoredBytes: ns.StoredBytes, ReclaimableBytes: ns.ReclaimableBytes,
 		RawBytes: ns.RawBytes, Snapshots: ns.Snapshots, Transactions: ns.Transactions, Branches: ns.Branches, Public: ns.Public, Mirror: decodeMirror(ns.Mirror),
+		ClusterLevel: ns.ClusterLevel,
 		Settings: Settings{
 			Protection:     s.GetProtection(),
 			Copies:         s.GetCopies().GetData() + s.GetCopies().GetParity(),
@@ -333,6 +338,7 @@ func decodeNamespace(ns *varvepb.Namespace) Namespace {
 			MaxStagedBytes: s.GetMaxStagedBytes(),
 			QuotaBytes:     new(s.GetQuotaBytes()),
 			HardCap:        s.HardCap,
+			Protected:      s.Protected,
 		},
 	}
 }

@@ -29,6 +29,8 @@ type PublishOptions struct {
 	Message string
 	// Author is who the caller says it is.
 	Author string
+	// Labels record such things as the job and the code's version: at most 32, of 4,096 bytes in all. Key does not compare them.
+	Labels map[string]string
 	// Key makes the commit safe to repeat from another process, or after Unknown: once it has succeeded, the
 	// same key gives the same version again. The same key with other paths or contents is an error.
 	Key string
@@ -39,6 +41,8 @@ type PublishOptions struct {
 	IfHead *uint64
 	// OnConflict is for a transaction's commit. Without it the first committer wins.
 	OnConflict Resolution
+	// IfState is for a branch's merge. It is a Conflict if the branch has been written since the Review that gave this.
+	IfState string
 	// Protection overrides the namespace's for these files: auto, replicated or erasure.
 	Protection string
 	// SkipKnown hashes the larger files first, and uploads only the blocks that the namespace lacks.
@@ -68,6 +72,9 @@ func (o *PublishOptions) encodeIn(room *varvepb.CommitOptions, id *varvepb.Reque
 	*room = varvepb.CommitOptions{
 		RequestId: id, Message: o.Message, Author: o.Author, IdempotencyKey: o.Key, KeyDigest: o.KeyDigest, IfHead: o.IfHead,
 		WriteName: o.writeName,
+	}
+	if len(o.Labels) > 0 {
+		room.Labels = names.JoinLabels(o.Labels)
 	}
 	return room
 }
@@ -140,6 +147,9 @@ func (c *Client) publish(ctx context.Context, to Address, changes []Change, opti
 		return c.commitSmall(ctx, to, changes, &options)
 	}
 	optionBytes := len(options.Message) + len(options.Key) + len(options.Author) + commitPartBytes
+	if len(options.Labels) > 0 {
+		optionBytes += 2 * names.MaxLabelsBytes
+	}
 	buffer := recycle.Get(int(bodyBytes) + optionBytes)
 	defer recycle.Put(buffer)
 	prefetch.Bytes(buffer[:min(len(buffer), prefetchedBytes)])

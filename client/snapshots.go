@@ -16,7 +16,8 @@ type Snapshot struct {
 	Folder  string    `json:"folder,omitempty"`
 	Created time.Time `json:"created,omitzero"`
 	// Committed is when its version was made.
-	Committed time.Time `json:"committed,omitzero"`
+	Committed time.Time         `json:"committed,omitzero"`
+	Labels    map[string]string `json:"labels,omitempty"`
 }
 
 // CreateSnapshot names the version that ref picks; an empty ref picks the newest. A name never means another version, but to ask
@@ -28,6 +29,11 @@ func (c *Client) CreateSnapshot(ctx context.Context, namespace, ref, name string
 // CreateFolderSnapshot is CreateSnapshot for only the folder at an address, which must have a file. The snapshot keeps nothing
 // outside that, and nothing else reads through it. Its version expires as usual. An empty path is the whole namespace.
 func (c *Client) CreateFolderSnapshot(ctx context.Context, folder Address, name string) (Outcome, error) {
+	return c.CreateLabelledSnapshot(ctx, folder, name, nil)
+}
+
+// CreateLabelledSnapshot is CreateFolderSnapshot with labels, as in PublishOptions. They never change, so a repeat with others is a Conflict.
+func (c *Client) CreateLabelledSnapshot(ctx context.Context, folder Address, name string, labels map[string]string) (Outcome, error) {
 	namespace := folder.Namespace
 	if err := folder.check(names.CheckFolder); err != nil {
 		return Outcome{}, err
@@ -37,7 +43,7 @@ func (c *Client) CreateFolderSnapshot(ctx context.Context, folder Address, name 
 	}
 	w := write{client: c, namespace: namespace, advice: "it is safe to repeat: the same name for the same version succeeds"}
 	w.send = func(gateway route, id *varvepb.RequestId, out *varvepb.Outcome) *failure {
-		in := &varvepb.CreateSnapshotRequest{Namespace: namespace, Ref: folder.Ref, Folder: folder.Path, Name: name, RequestId: id}
+		in := &varvepb.CreateSnapshotRequest{Namespace: namespace, Ref: folder.Ref, Folder: folder.Path, Name: name, RequestId: id, Labels: names.JoinLabels(labels)}
 		return c.call(ctx, gateway, "CreateSnapshot", in, out)
 	}
 	return w.run(ctx)
@@ -72,6 +78,7 @@ func (c *Client) ListSnapshots(ctx context.Context, namespace string) ([]Snapsho
 		for _, s := range out.Snapshots {
 			snapshots = append(snapshots, Snapshot{
 				Name: s.Name, Version: s.Version, Folder: s.Folder, Created: decodeTime(s.CreatedUnixMs), Committed: decodeTime(s.CommittedUnixMs),
+				Labels: names.SplitLabels(s.Labels),
 			})
 		}
 		if in.From = out.Next; in.From == "" {

@@ -29,7 +29,7 @@ func (t *Transaction) Publish(ctx context.Context, changes []Change, options Pub
 	if err := cmp.Or(t.check(), checkCommit(t.Namespace, changes)); err != nil {
 		return Outcome{}, err
 	}
-	if options.Message != "" || options.Key != "" || options.IfHead != nil {
+	if options.Message != "" || options.Key != "" || options.IfHead != nil || len(options.Labels) > 0 {
 		return Outcome{}, invalid("a message, an idempotency key and a condition on the head belong to the transaction's commit, or the branch's merge")
 	}
 	t, err := t.Bind(ctx)

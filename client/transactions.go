@@ -76,6 +76,8 @@ type TransactionInfo struct {
 	Began       time.Time     `json:"began,omitzero"`
 	Author      string        `json:"author"`
 	BranchID    uint64        `json:"branch_id,omitempty"`
+	// MergeState is as in a Review.
+	MergeState string `json:"merge_state,omitempty"`
 }
 
 // Begin opens a transaction.
@@ -179,7 +181,7 @@ func (t *Transaction) check() error {
 // first committer wins on each path: the loser gets a Conflict that lists them, and stays open. Write those again, or
 // commit with OnConflict. One that has expired is NotFound. To commit it again after it has committed gives the same version,
 // but once a branch's name has been given again, only with its BranchID.
-// Of the options, Message, Author, Key, IfHead and OnConflict count.
+// Of the options, Message, Author, Labels, Key, IfHead, IfState and OnConflict count.
 func (t *Transaction) Commit(ctx context.Context, options PublishOptions) (outcome Outcome, err error) {
 	if err := t.check(); err != nil {
 		return Outcome{}, err
@@ -199,6 +201,7 @@ func (t *Transaction) commit(ctx context.Context, options PublishOptions, branch
 	w.send = func(gateway route, id *varvepb.RequestId, out *varvepb.Outcome) *failure {
 		in := &varvepb.CommitTransactionRequest{
 			Namespace: t.Namespace, Transaction: t.Ref, BranchId: branchID, Options: options.encode(id), OnConflict: string(options.OnConflict),
+			IfState: options.IfState,
 		}
 		return t.client.call(ctx, gateway, "CommitTransaction", in, out)
 	}
@@ -272,6 +275,6 @@ func (c *Client) awaitIdle(ctx context.Context, transaction Address) {
 func decodeTransaction(t *varvepb.Transaction) TransactionInfo {
 	return TransactionInfo{
 		Ref: t.Ref, Base: t.Base, State: t.State, Changes: t.Changes, StagedBytes: t.StagedBytes,
-		TTL: decodeMs(t.TtlMs), Idle: decodeMs(t.IdleMs), Began: decodeTime(t.BeganUnixMs), Author: t.Author, BranchID: t.GetBranchId(),
+		TTL: decodeMs(t.TtlMs), Idle: decodeMs(t.IdleMs), Began: decodeTime(t.BeganUnixMs), Author: t.Author, BranchID: t.GetBranchId(), MergeState: t.MergeState,
 	}
 }

@@ -24,6 +24,7 @@ func (a *app) branchCommand() *cobra.Command {
 			return a.removeBranch(ctx, t)
 		})
 	meant.addTo(merge)
+	a.addDryRun(merge, &meant)
 	meant.addTo(remove)
 	command := parent("branch", "Work apart for as long as you like, and merge it as one commit",
 		a.writing("create varve://NS[@REF] NAME", "Make a branch at the newest version, or at any other that is kept", 2, a.createBranch),

@@ -90,6 +90,9 @@ func (a *app) copy(ctx context.Context, c *client.Client, from, to client.Addres
 		if err != nil {
 			return a.withoutSource(ctx, c, from, to, f, err)
 		}
+		if err := f.labelSource(ctx, c, held, to); err != nil {
+			return err
+		}
 		// A transaction's file may change between two readings, whose blocks must not be mixed.
 		f.sendAll, f.options.KeyDigest = f.sendAll || changing, digest
 		return a.commit(ctx, c, to, b, f)

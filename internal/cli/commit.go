@@ -55,7 +55,7 @@ func (f *commitFlags) addCommitting(command *cobra.Command) *cobra.Command {
 	flags.StringVar(&f.options.Key, "key", "", "idempotency key: repeated with the same one, the command applies once")
 	flags.Var(optionalFlag("N", &f.options.IfHead, parseVersion), "if-head", "only if this is the namespace's newest version")
 	addAuthor(command, &f.options.Author)
-	return command
+	return addLabels(command, &f.options.Labels)
 }
 
 func (f *commitFlags) addUploading(command *cobra.Command) {

@@ -30,6 +30,7 @@ func (a *app) logCommand() *cobra.Command {
 			return a.print(entries, func(p page) { describeLog(p, entries) })
 		})
 	command.Flags().IntVarP(&options.Limit, "limit", "n", 0, "show at most `N` commits (default: all that are retained)")
+	command.Flags().StringArrayVar(&options.Labels, "label", nil, "only commits with this `KEY[=VALUE]`; may be repeated, for those that have all")
 	return command
 }
 
@@ -60,11 +61,15 @@ func logLine(e client.LogEntry) string {
 	case e.Thinned:
 		message = "(thinned) " + message
 	}
+	if len(e.Labels) > 0 {
+		message += " [" + describeLabels(e.Labels) + "]"
+	}
 	return fmt.Sprintf("v%d\t%s\t%s\t%s\t%s\t%s", e.Version, formatTime(e.Time), cmp.Or(e.Committer, "-"), cmp.Or(printable(e.Author), "-"),
 		cmp.Or(e.Action, count(e.Changes, "change")), message)
 }
 
 func (a *app) diffCommand() *cobra.Command {
+	var stat bool
 	command := a.reading("diff FROM [TO]", "List the files that differ between two versions of a namespace", 2,
 		func(ctx context.Context, c *client.Client, args []string) error {
 			from, fromErr := client.ParseAddress(args[0])
@@ -84,12 +89,17 @@ func (a *app) diffCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if stat {
+				sums := sumDifferences(asFolder(from).Path, differences)
+				return a.print(sums, func(p page) { describeSums(p, sums) })
+			}
 			return a.print(differences, func(p page) { describeDifferences(p, differences) })
 		})
 	command.Long = `List the files that were added, deleted or modified on the way from one version to another. Each address may
 be at a version, a snapshot, the newest version, a branch or an open transaction. With a path, both name the same file or folder.
 
 One address is compared with the newest version. Without a ref it shows the last commit, and a branch or a transaction shows its own writes.`
+	command.Flags().BoolVar(&stat, "stat", false, "print only counts and bytes, for each folder and in all")
 	command.Args = cobra.RangeArgs(1, 2)
 	return command
 }

@@ -54,6 +54,8 @@ func addSettingsFlags(command *cobra.Command, s *client.Settings) {
 	flags.Var(valueFlag("SIZE", &s.MaxStagedBytes, positive[uint64](parseSize)), "max-staged", "the cap on what is uploaded and not yet committed (at first 16GiB)")
 	// A hard cap bounds at every moment what failed jobs can leave. It is off because no version could then be larger (journal 215).
 	// Turn it on where no job should be that large.
+	flags.VarPF(optionalFlag("BOOL", &s.Protected, strconv.ParseBool), "protected", "",
+		"only its admins make versions, and writers use branches; =false ends that").NoOptDefVal = "true"
 	flags.VarPF(optionalFlag("BOOL", &s.HardCap, strconv.ParseBool), "hard-cap", "",
 		"stop even a job that is still being written at the cap (at first only if --max-staged is lowered)").NoOptDefVal = "true"
 	// A quota keeps one lab from filling the cluster. It is off because no size suits every namespace (journal 183). Set it
@@ -224,6 +226,9 @@ func shown(ns client.Namespace) shownNamespace { return shownNamespace{ns, ns.By
 func describeNamespace(p page, ns client.Namespace) {
 	p.line("name\t%s", ns.Name)
 	p.line("head\tversion %d: %s", ns.Head, count(ns.Files, "file"))
+	if protected := ns.Settings.Protected; protected != nil && *protected {
+		p.line("protected\tonly its admins make versions")
+	}
 	if ns.Mirror != nil {
 		p.line("mirror\tof %s; it takes no writes until it is promoted; %s", printable(ns.Mirror.Source), describeFollowing(ns.Mirror.Following))
 	}

@@ -11,15 +11,19 @@ import (
 )
 
 func (a *app) snapshotCommand() *cobra.Command {
+	var labels map[string]string
+	create := func(ctx context.Context, c *client.Client, args []string) error {
+		return a.createSnapshot(ctx, c, args, labels)
+	}
 	return parent("snapshot", "Give versions names that can be cited",
-		a.writing("create varve://NS[@REF][/FOLDER/] NAME", "Name a version, or one folder of it, for ever; the name is never used again", 2, a.createSnapshot),
+		addLabels(a.writing("create varve://NS[@REF][/FOLDER/] NAME", "Name a version, or one folder of it, for ever; the name is never used again", 2, create), &labels),
 		a.reading("ls NS", "List a namespace's snapshots", 1, inNamespace(a.listSnapshots)),
 		a.addYes(a.writing("rm NS NAME", "Delete a snapshot for good; its name stays taken", 2, inNamespace(a.removeSnapshot))),
 		a.citeCommand(), a.publishCommand(), a.unpublishCommand(),
 	)
 }
 
-func (a *app) createSnapshot(ctx context.Context, c *client.Client, args []string) error {
+func (a *app) createSnapshot(ctx context.Context, c *client.Client, args []string, labels map[string]string) error {
 	of, err := client.ParseAddress(client.Scheme + strings.TrimPrefix(args[0], client.Scheme))
 	if err != nil {
 		return err
@@ -27,7 +31,7 @@ func (a *app) createSnapshot(ctx context.Context, c *client.Client, args []strin
 	if !isFolder(of.Path) {
 		return invalid("a snapshot is of a namespace or of a folder; for a folder write %s/", of)
 	}
-	outcome, err := c.CreateFolderSnapshot(ctx, of, args[1])
+	outcome, err := c.CreateLabelledSnapshot(ctx, of, args[1], labels)
 	if err != nil {
 		return err
 	}
@@ -44,7 +48,7 @@ func (a *app) listSnapshots(ctx context.Context, c *client.Client, args []string
 	return a.print(snapshots, func(p page) {
 		p.line("NAME\tVERSION\tCREATED")
 		for _, s := range snapshots {
-			p.line("%s\t%d\t%s%s", s.Name, s.Version, formatTime(s.Created), prefixed("\tonly ", printable(s.Folder)))
+			p.line("%s\t%d\t%s%s%s", s.Name, s.Version, formatTime(s.Created), prefixed("\tonly ", printable(s.Folder)), prefixed("\t", describeLabels(s.Labels)))
 		}
 	})
 }

@@ -26,7 +26,7 @@ func (a *app) syncDown(ctx context.Context, c *client.Client, address, dir strin
 	switch {
 	case strings.HasPrefix(dir, client.Scheme):
 		return invalid("one side of a sync is a folder on this machine; between two addresses, use cp -r")
-	case o.Message+o.Key+o.Author+o.Protection != "" || o.IfHead != nil || s.ifVersion != nil || s.ifAbsent:
+	case o.Message+o.Key+o.Author+o.Protection != "" || o.IfHead != nil || len(o.Labels) > 0 || s.ifVersion != nil || s.ifAbsent:
 		return invalid("a sync downwards makes no commit, so it takes no message, key, protection or condition")
 	}
 	if err := names.CheckFolder(asFolder(from).Path); err != nil {

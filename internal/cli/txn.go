@@ -95,6 +95,9 @@ Write those paths again and repeat the command, or choose a side for all of them
 unless it wrote one with --if-absent or --if-version, and "theirs" leaves them as the newest version has them,
 unless it moved a file there, which would then be nowhere.`
 	command.Flags().StringVar((*string)(&f.options.OnConflict), "on-conflict", "", "who wins where another commit came first: `ours|theirs` (default: it is a conflict)")
+	if command.Name() == "merge" {
+		command.Flags().Var(valueFlag("STATE", &f.options.IfState, parseState), "if-state", "only if the branch is still as the --dry-run that printed this showed it")
+	}
 	return command
 }
 

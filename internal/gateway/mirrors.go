@@ -18,7 +18,7 @@ func (g *Gateway) Import(ctx context.Context, r *varvepb.ImportRequest) (*varvep
 		return nil, errs.New(errs.Invalid, "this `varve mirror create` is too old to finish a mirror; nothing was applied. Repeat it with the cluster's own build, which goes on from here")
 	}
 	if namespace.ImportsAtLevelThree(r) {
-		if err := g.Namespaces.CheckLevel(level.Three, "to follow a source, or to promote a mirror,"); err != nil {
+		if err := g.Namespaces.CheckLevel(level.Three, "to follow a source, to promote a mirror or to bring labels or a protected namespace,"); err != nil {
 			return nil, err
 		}
 	}

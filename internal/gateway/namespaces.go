@@ -39,6 +39,9 @@ func (g *Gateway) CreateNamespace(ctx context.Context, r *varvepb.CreateNamespac
 	if err := route.Permitted(ctx); err != nil {
 		return nil, err
 	}
+	if err := g.Namespaces.CheckProtected(r.Settings); err != nil {
+		return nil, err
+	}
 	if namespace.NamesThinning(r.Settings) {
 		if err := g.Namespaces.CheckLevel(level.Three, "thinning"); err != nil {
 			return nil, err

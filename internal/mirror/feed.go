@@ -48,7 +48,8 @@ func (j *job) bringDeletions(ctx context.Context, upTo uint64, from []byte) erro
 
 // follow gives all the pages that a request asks for.
 func (s *site) follow(ctx context.Context, request *pb.FeedRequest, give sink) error {
-	for request.Namespace = s.name; ; {
+	request.Namespace, request.TakesLabels = s.name, s.takesLabels
+	for {
 		page, err := ask[pb.FeedResponse](ctx, s, "Feed", request)
 		if err != nil {
 			return err

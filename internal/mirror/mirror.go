@@ -157,6 +157,7 @@ func (j *job) open(ctx context.Context) (mirror *pb.Namespace, _ error) {
 		return nil, err
 	}
 	j.source.id, j.sourceIsUnfinished = source.Id, source.Mirror != nil
+	j.source.takesLabels = source.ClusterLevel > 0 // Until the mirror is found, nothing that is read is imported.
 	if err := j.checkLevels(ctx, source); err != nil {
 		return nil, err
 	}
@@ -182,6 +183,7 @@ func (j *job) open(ctx context.Context) (mirror *pb.Namespace, _ error) {
 		return nil, err
 	}
 	j.mirror.id = mirror.Id
+	j.source.takesLabels, j.mirror.takesLabels = source.ClusterLevel > 0 && mirror.ClusterLevel > 0, mirror.ClusterLevel > 0
 	if err := j.learnProtections(ctx, source.Settings, mirror.Settings); err != nil || mirror.Mirror == nil {
 		return mirror, err
 	}

@@ -42,6 +42,7 @@ func Promote(ctx context.Context, options PromoteOptions) (Report, error) {
 		return Report{}, err
 	}
 	j.mirror.id, j.source.id = mirror.Id, mirror.Mirror.GetSourceId()
+	j.mirror.takesLabels = mirror.ClusterLevel > 0
 	switch {
 	case mirror.Mirror == nil:
 		return j.reportPromoted(ctx, mirror)

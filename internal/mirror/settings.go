@@ -93,6 +93,9 @@ func (j *job) limitsOf(s *pb.Settings) *pb.Settings {
 	if j.following {
 		limits.KeepVersions, limits.KeepForMs, limits.KeepHourlyMs, limits.KeepDailyMs = nil, nil, nil, nil
 	}
+	if !limits.GetProtected() {
+		limits.Protected = nil
+	}
 	if limits.GetQuotaBytes() == 0 {
 		limits.QuotaBytes = nil
 	}

@@ -23,6 +23,8 @@ type site struct {
 	id uint64
 	// blame begins its errors.
 	blame string
+	// takesLabels is set if both clusters are at level 3. An older gateway would refuse the word, and an older mirror drop them.
+	takesLabels bool
 }
 
 // bind keeps requests to this very namespace. The other side's may have the same name, so the two share no such context.
@@ -95,7 +97,7 @@ func (s *site) listUnder(ctx context.Context, ref, folder string, visit func(*pb
 
 // listSnapshots includes those that have been removed.
 func (s *site) listSnapshots(ctx context.Context) (all []*pb.Snapshot, _ error) {
-	for request := (&pb.ListSnapshotsRequest{Namespace: s.name, Removed: true}); ; {
+	for request := (&pb.ListSnapshotsRequest{Namespace: s.name, Removed: true, TakesLabels: s.takesLabels}); ; {
 		page, err := ask[pb.ListSnapshotsResponse](ctx, s, "ListSnapshots", request)
 		// A gateway of the release before refuses the field, so it is sent only to one that asks for it.
 		if errs.Is(err, errs.Invalid) && !request.WithFolders {

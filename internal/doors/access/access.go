@@ -195,7 +195,12 @@ func (c Caller) Name() string {
 func (c Caller) Anonymous() bool { return !c.guard.Open() && c.accessKey == cluster.Anonymous }
 
 // Context returns the context to give to the gateway, which records who commits.
-func (c Caller) Context(ctx context.Context) context.Context { return admit.WithCaller(ctx, c.name) }
+func (c Caller) Context(ctx context.Context) context.Context {
+	return admit.WithKey(ctx, c.name, c)
+}
+
+// Administers implements admit.Rights.
+func (c Caller) Administers(namespace string) bool { return c.Has(Admin, namespace) }
 
 // While returns the context for an order that the root must be asked about. It is obeyed only if `allowed` still passes then.
 func While(ctx context.Context, allowed func() error) context.Context {

@@ -9,14 +9,17 @@ import (
 	"fmt"
 	"hash"
 	"io"
+	"maps"
 	"math"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/internal/doors/access"
 	"github.com/tidewater-imaging/varve/internal/doors/patient"
 	"github.com/tidewater-imaging/varve/internal/gateway/read"
@@ -162,7 +165,7 @@ func describeFile(w http.ResponseWriter, d *read.Download) {
 
 func (d *door) putFile(w http.ResponseWriter, r *http.Request, caller access.Caller, address string) error {
 	where, path, _ := strings.Cut(address, "/")
-	query, size, err := readQuery(r, "protection", "message", "author", "if_absent", "if_version", "if_head")
+	query, size, err := readQuery(r, "protection", "message", "author", "labels", "if_absent", "if_version", "if_head")
 	if err != nil {
 		return err
 	}
@@ -218,6 +221,13 @@ func describePut(r *http.Request, query url.Values, path string) (*varvepb.Chang
 		Message: query.Get("message"), Author: query.Get("author"),
 		IdempotencyKey: r.Header.Get(varvepb.HeaderIdempotencyKey), IfHead: number("if_head"),
 	}
+	labels, labelsErr := url.ParseQuery(query.Get("labels"))
+	err = errors.Join(err, labelsErr)
+	for _, key := range slices.Sorted(maps.Keys(labels)) {
+		for _, value := range labels[key] {
+			options.Labels = append(options.Labels, names.JoinLabels(map[string]string{key: value})...)
+		}
+	}
 	absent, parseErr := strconv.ParseBool(cmp.Or(query.Get("if_absent"), strconv.FormatBool(query.Has("if_absent"))))
 	if absent && change.IfVersion != nil {
 		parseErr = errors.New("if_absent and if_version exclude each other")
@@ -225,7 +235,7 @@ func describePut(r *http.Request, query url.Values, path string) (*varvepb.Chang
 		change.IfVersion = new(uint64(0))
 	}
 	if err = errors.Join(err, parseErr); err != nil {
-		return nil, nil, errs.New(errs.Invalid, "malformed condition or metadata: %v", err)
+		return nil, nil, errs.New(errs.Invalid, "malformed condition, labels or metadata: %v", err)
 	}
 	return change, options, nil
 }

@@ -126,6 +126,11 @@ func logReader(ctx context.Context, c access.Caller, r *varvepb.LogRequest) erro
 }
 
 func (d *door) readLog(ctx context.Context, c access.Caller, r *varvepb.LogRequest) (*varvepb.LogResponse, error) {
+	if len(r.Labels) > 0 { // The filter would tell a folder's key what it is not shown.
+		if err := c.May(ctx, access.Read, r.Namespace); err != nil {
+			return nil, err
+		}
+	}
 	page, err := d.gateway.Reads.Log(ctx, r)
 	if err != nil || c.Sees(r.Namespace) {
 		return page, err

@@ -13,6 +13,8 @@ type callerKey struct{}
 type caller struct {
 	context.Context
 	name string
+	// rights is nil for work of the gateway's own.
+	rights Rights
 }
 
 func (c *caller) Value(key any) any {
@@ -24,7 +26,32 @@ func (c *caller) Value(key any) any {
 
 // WithCaller says on whose behalf requests under the context are made: the name of a key that a door has checked.
 func WithCaller(ctx context.Context, name string) context.Context {
-	return &caller{ctx, name}
+	return &caller{Context: ctx, name: name}
+}
+
+// Rights are a door's knowledge of its caller.
+type Rights interface {
+	Administers(namespace string) bool
+}
+
+// WithKey is WithCaller for a door, which can also say what the caller's access key may do.
+// The rights lie in the same allocation.
+func WithKey[R any, Pointer interface {
+	*R
+	Rights
+}](ctx context.Context, name string, rights R) context.Context {
+	both := &struct {
+		caller
+		rights R
+	}{caller{Context: ctx, name: name}, rights}
+	both.caller.rights = Pointer(&both.rights)
+	return &both.caller
+}
+
+// Administers reports whether the caller is now an admin of a namespace.
+func Administers(ctx context.Context, namespace string) bool {
+	c, given := ctx.Value(callerKey{}).(*caller)
+	return given && c.rights != nil && c.rights.Administers(namespace)
 }
 
 // CallerOf returns that name. It is empty in a cluster that has no keys.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -32,6 +33,9 @@ func (n *Namespaces) GetNamespace(ctx context.Context, r *varvepb.GetNamespaceRe
 	}
 	if ns.RestsUntil > n.maps.Map().RestClock().GetNow() {
 		description.Notes = append(description.Notes, "its name still rests after a deletion, so S3 cannot write here yet")
+	}
+	if now := n.maps.Map().ClusterLevel(); now >= level.Three {
+		description.ClusterLevel = now
 	}
 	description.Public = n.maps.Map().Public(ns.Name)
 	description.Name, description.Id, description.Replicas, description.Leader = ns.Name, ns.Id, n.ReplicaNames(q.answer.Voters), n.NodeName(q.leader)

@@ -295,6 +295,9 @@ func (p *Publish) commit(options *varvepb.CommitOptions, w *admit.Write) (*varve
 	if err := namespace.CheckOptions(options); err != nil {
 		return nil, err
 	}
+	if err := p.pl.namespaces.CheckLabels(options.GetLabels()); err != nil {
+		return nil, err
+	}
 	r := &p.room.request
 	if err := r.begin(p.ctx, p.pl, p.ns, options.GetRequestId()); err != nil {
 		return nil, err
@@ -304,6 +307,7 @@ func (p *Publish) commit(options *varvepb.CommitOptions, w *admit.Write) (*varve
 		return nil, errs.New(errs.Invalid, "a write's name needs %d bytes", requests.NonceBytes)
 	}
 	w.ID, options = r.id, logIn(&p.room.options, p.ticket.Flow.Key, options)
+	options.ByAdmin = p.to.Transaction == "" && p.pl.byAdmin(p.ctx, p.ns.Name)
 	if p.rerun != nil {
 		return p.rerun.answer(options)
 	}

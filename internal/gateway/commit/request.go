@@ -158,7 +158,7 @@ func logIn(options *varvepb.CommitOptions, committer string, given *varvepb.Comm
 	options.Committer = committer
 	if given != nil {
 		options.Message, options.IdempotencyKey, options.IfHead, options.Author = given.Message, given.IdempotencyKey, given.IfHead, given.Author
-		options.KeyDigest = given.KeyDigest
+		options.KeyDigest, options.Labels = given.KeyDigest, given.Labels
 	}
 	return options
 }

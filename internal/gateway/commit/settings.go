@@ -16,6 +16,9 @@ func (pl *Pipeline) UpdateNamespace(ctx context.Context, r *varvepb.UpdateNamesp
 	if err != nil {
 		return nil, err
 	}
+	if err := pl.namespaces.CheckProtected(r.Settings); err != nil {
+		return nil, err
+	}
 	if namespace.NamesThinning(r.Settings) {
 		if err := pl.namespaces.CheckLevel(level.Three, "thinning"); err != nil {
 			return nil, err

@@ -21,7 +21,10 @@ func (pl *Pipeline) CreateSnapshot(ctx context.Context, r *varvepb.CreateSnapsho
 			return nil, err
 		}
 	}
-	create := &pb.Command_CreateSnapshot{CreateSnapshot: &pb.CreateSnapshot{Name: r.Name, Ref: r.Ref, Folder: r.Folder}}
+	if err := pl.namespaces.CheckLabels(r.Labels); err != nil {
+		return nil, err
+	}
+	create := &pb.Command_CreateSnapshot{CreateSnapshot: &pb.CreateSnapshot{Name: r.Name, Ref: r.Ref, Folder: r.Folder, Labels: r.Labels}}
 	return pl.decide(ctx, r.Namespace, &pb.Command{Request: r.RequestId, Op: create})
 }
 

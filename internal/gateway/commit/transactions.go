@@ -9,6 +9,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/internal/gateway/admit"
 	"github.com/tidewater-imaging/varve/internal/gateway/bind"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
 	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -47,10 +48,16 @@ func (pl *Pipeline) BeginTransaction(ctx context.Context, r *varvepb.BeginTransa
 
 // CommitTransaction makes one version of all that a transaction has written.
 func (pl *Pipeline) CommitTransaction(ctx context.Context, r *varvepb.CommitTransactionRequest) (*varvepb.Outcome, error) {
-	if err := checkRef(r.Transaction); err != nil {
+	if err := cmp.Or(checkRef(r.Transaction), pl.namespaces.CheckLabels(r.Options.GetLabels())); err != nil {
 		return nil, err
 	}
 	commit := &pb.CommitTransaction{Transaction: r.Transaction, Options: logged(ctx, r.Options), OnConflict: r.OnConflict, BranchId: r.BranchId}
+	commit.IfState, commit.Options.ByAdmin = r.IfState, pl.byAdmin(ctx, r.Namespace)
+	if r.IfState != "" {
+		if err := pl.namespaces.CheckLevel(level.Three, "a branch's state"); err != nil {
+			return nil, err
+		}
+	}
 	return pl.decide(ctx, r.Namespace, &pb.Command{Request: r.Options.GetRequestId(), Op: &pb.Command_CommitTransaction{CommitTransaction: commit}})
 }
 
@@ -60,6 +67,7 @@ func (pl *Pipeline) AbortTransaction(ctx context.Context, r *varvepb.Transaction
 		// A branch's name can be given again, so a late copy of this request must do nothing.
 		command := bind.AbortCommand(r.Transaction)
 		command.Request, command.GetAbort().BranchId = r.RequestId, r.BranchId
+		command.GetAbort().Writer = pl.mereWriter(ctx, r.Namespace)
 		_, err := pl.decide(ctx, r.Namespace, command)
 		return &varvepb.AbortTransactionResponse{}, err
 	}

@@ -89,7 +89,12 @@ func (rd *Reader) Log(ctx context.Context, r *varvepb.LogRequest) (*varvepb.LogR
 	if names.IsTransaction(r.Ref) {
 		return nil, errs.New(errs.Invalid, "a transaction has no log until it commits")
 	}
-	answer, err := rd.askByName(ctx, r.Namespace, &pb.Query{Ref: r.Ref, Op: &pb.Query_Log{Log: &pb.Log{Path: r.Path, From: r.From, Limit: r.Limit}}})
+	if len(r.Labels) > 0 {
+		if err := cmp.Or(names.CheckWantedLabels(r.Labels), rd.namespaces.CheckLevel(level.Three, "a label")); err != nil {
+			return nil, err
+		}
+	}
+	answer, err := rd.askByName(ctx, r.Namespace, &pb.Query{Ref: r.Ref, Op: &pb.Query_Log{Log: &pb.Log{Path: r.Path, From: r.From, Limit: r.Limit, Labels: r.Labels}}})
 	if answer.GetBranch() {
 		return nil, errs.New(errs.Invalid, "a branch has no history of its own: a diff shows what it has changed, and its merge is one commit")
 	}
@@ -182,6 +187,11 @@ func (rd *Reader) askByName(ctx context.Context, name string, query *pb.Query) (
 func (rd *Reader) ListSnapshots(ctx context.Context, r *varvepb.ListSnapshotsRequest) (*varvepb.ListSnapshotsResponse, error) {
 	asked := &pb.ListSnapshots{From: r.From, Removed: r.Removed, WithFolders: r.WithFolders}
 	answer, err := rd.askByName(ctx, r.Namespace, &pb.Query{Op: &pb.Query_ListSnapshots{ListSnapshots: asked}})
+	for _, snapshot := range answer.GetSnapshots().GetSnapshots() {
+		if r.Removed && !r.TakesLabels && len(snapshot.Labels) > 0 { // Only mirrors ask for the removed ones.
+			return nil, namespace.ErrWouldDropLabels(snapshot.Name)
+		}
+	}
 	return answer.GetSnapshots(), err
 }
 

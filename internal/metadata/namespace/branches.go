@@ -45,6 +45,9 @@ func (s step) beginBranch(begin *pb.Begin) *pb.Result {
 	s.tree.Pin(base, true)
 	s.keepFormerOutcome(name)
 	t := &pb.Transaction{Ref: name, Branch: true, Base: base, Pinned: []uint64{base}, BeganUnixMs: s.UnixMs, Author: begin.Author}
+	if s.Header.Level >= level.Three {
+		t.Maker = begin.Holder
+	}
 	result := s.open(&pb.Lease{LifeMs: schema.Never, Transaction: t}, base)
 	if !s.LoggedBefore(apply.Format4) {
 		result.Outcome.BranchId = new(s.Index)

@@ -120,7 +120,7 @@ func CheckOptions(options *varvepb.CommitOptions) error {
 	case len(options.GetKeyDigest()) != 0 && len(options.GetKeyDigest()) != sha256.Size:
 		return errs.New(errs.Invalid, "a key's digest has %d bytes", sha256.Size)
 	}
-	return nil
+	return names.CheckLabels(options.GetLabels())
 }
 
 func checkCommit(commit *pb.Commit) error {
@@ -137,6 +137,8 @@ func checkCommit(commit *pb.Commit) error {
 		return errs.New(errs.Invalid, "one entry holds at most %d changes", schema.MaxPieceChanges)
 	case commit.Transaction != "" && (commit.Options.GetMessage() != "" || commit.Options.GetIdempotencyKey() != "" || hasIfHead(commit.Options)):
 		return errs.New(errs.Invalid, "a message, an idempotency key and a condition on the head belong to the transaction's commit, or the branch's merge")
+	case commit.Transaction != "" && len(commit.Options.GetLabels()) > 0:
+		return errs.New(errs.Invalid, "labels belong to the transaction's commit, or the branch's merge")
 	}
 	if err := CheckOptions(commit.Options); err != nil {
 		return err

@@ -100,6 +100,9 @@ func (s step) prejudge(options *varvepb.CommitOptions, c requests.Contents) *pb.
 	if replayed := s.requests.Replay(options.GetIdempotencyKey(), c.Compared(options)); replayed != nil {
 		return replayed
 	}
+	if err := s.checkProtected(options); err != nil {
+		return apply.Failed(err)
+	}
 	if hasIfHead(options) && *options.IfHead != s.Header.Head {
 		err := errs.New(errs.Conflict, "the head is version %d, not %d; nothing was applied", s.Header.Head, *options.IfHead)
 		err.Head = s.Header.Head
@@ -113,7 +116,7 @@ func (s step) newVersion(options *varvepb.CommitOptions, c requests.Contents, ch
 	h := s.Header
 	version := s.arena.Versions.New()
 	version.Message, version.Author, version.Committer = options.GetMessage(), options.GetAuthor(), options.GetCommitter()
-	version.UnixMs, version.Changes, version.ChangesBefore = s.UnixMs, changes, h.Changes
+	version.UnixMs, version.Changes, version.ChangesBefore, version.Labels = s.UnixMs, changes, h.Changes, options.GetLabels()
 	s.tree.AddVersion(version, listed)
 	h.Changes += changes
 	s.requests.UseKey(options.GetIdempotencyKey(), c.Compared(options))

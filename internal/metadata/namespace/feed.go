@@ -30,6 +30,22 @@ type feedPage struct {
 
 // feed gives versions in order. It keeps nothing for its reader, whose place is a version and a path.
 func (q query) feed(asked *varvepb.FeedRequest) (*varvepb.FeedResponse, error) {
+	page, err := q.readFeed(asked)
+	for _, version := range page.GetVersions() {
+		// A branch's page has the entry of its base, which is not imported.
+		if len(version.Entry.GetLabels()) > 0 && !asked.GetTakesLabels() && !q.answer.Branch {
+			return nil, ErrWouldDropLabels(names.VersionRef(version.Entry.Version))
+		}
+	}
+	return page, err
+}
+
+// ErrWouldDropLabels refuses a mirror that has not said that it takes them.
+func ErrWouldDropLabels(ref string) error {
+	return errs.New(errs.Invalid, "%s has labels, which this mirror would drop: it needs this build's command, and level 3 at its own cluster", ref)
+}
+
+func (q query) readFeed(asked *varvepb.FeedRequest) (*varvepb.FeedResponse, error) {
 	h, page := q.header, &feedPage{FeedResponse: &varvepb.FeedResponse{}, rows: q.rows}
 	if h.Level >= level.Two {
 		page.blocks = &q.scratch.blocks

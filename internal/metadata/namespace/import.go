@@ -65,7 +65,7 @@ func (s step) importVersion(v *varvepb.FeedVersion, id *varvepb.RequestId) error
 }
 
 func optionsOf(entry *varvepb.LogEntry) *varvepb.CommitOptions {
-	return &varvepb.CommitOptions{Message: entry.GetMessage(), Author: entry.GetAuthor(), Committer: entry.GetCommitter()}
+	return &varvepb.CommitOptions{Message: entry.GetMessage(), Author: entry.GetAuthor(), Committer: entry.GetCommitter(), Labels: entry.GetLabels()}
 }
 
 // importPart writes intents. A first part takes the place of what was staged before, whose transaction goes on holding its blocks.

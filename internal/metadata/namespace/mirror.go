@@ -147,7 +147,7 @@ func (s step) importSnapshots(snapshots []*varvepb.Snapshot) *pb.Result {
 		if !schema.Marked(s.Rows, schema.TextKey(schema.Snapshots, snapshot.Name)) {
 			s.addSnapshot(snapshot.Name, &pb.Snapshot{
 				Version: snapshot.Version, UnixMs: snapshot.CreatedUnixMs, CommittedUnixMs: snapshot.CommittedUnixMs, Deleted: snapshot.Removed,
-				Folder: snapshot.Folder,
+				Folder: snapshot.Folder, Labels: snapshot.Labels,
 			})
 		}
 	}
@@ -162,6 +162,8 @@ func (s step) checkImportedSnapshot(snapshot *varvepb.Snapshot) error {
 	switch {
 	case !names.IsName(name) && !names.IsDayName(name) || snapshot.Version < s.Header.Origin:
 		return errs.New(errs.Invalid, "%.80q cannot name a snapshot of version %d", name, snapshot.GetVersion())
+	case names.CheckLabels(snapshot.Labels) != nil:
+		return names.CheckLabels(snapshot.Labels)
 	case snapshot.Folder != "" && (names.CheckFolder(snapshot.Folder) != nil || !names.IsName(name)):
 		return errs.New(errs.Invalid, "%.80q cannot name a snapshot of the folder %.200q", name, snapshot.Folder)
 	case tree.NamesBranch(s.Rows, name) || s.Rows.Get(schema.TextKey(schema.Snapshots, name), earlier) && earlier.Version != snapshot.Version:

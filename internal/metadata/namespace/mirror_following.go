@@ -21,7 +21,14 @@ const maxFollowingBytes, maxPromotionBytes = 8 << 10, 32 << 10
 
 // ImportsAtLevelThree reports whether a step needs that level.
 func ImportsAtLevelThree(r *varvepb.ImportRequest) bool {
-	return isOfFollower(r) || r.GetPart().GetAsOf() != 0 || r.GetFinish().GetForced() || r.GetFinish().GetPromotion() != 0
+	return isOfFollower(r) || bringsLabels(r) || r.GetPart().GetAsOf() != 0 || r.GetFinish().GetSettings().GetProtected() ||
+		r.GetFinish().GetForced() || r.GetFinish().GetPromotion() != 0
+}
+
+func bringsLabels(r *varvepb.ImportRequest) bool {
+	labelled := func(v *varvepb.FeedVersion) bool { return len(v.GetEntry().GetLabels()) > 0 }
+	return slices.ContainsFunc(r.GetVersions().GetVersions(), labelled) || r.GetPart().GetBranchId() == 0 && labelled(r.GetPart().GetPart()) ||
+		slices.ContainsFunc(r.GetSnapshots().GetSnapshots(), func(s *varvepb.Snapshot) bool { return len(s.GetLabels()) > 0 })
 }
 
 func isOfFollower(r *varvepb.ImportRequest) bool {

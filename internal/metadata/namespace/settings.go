@@ -73,6 +73,7 @@ func overlay(base, change *varvepb.Settings) *varvepb.Settings {
 		MaxStagedBytes: cmp.Or(change.MaxStagedBytes, base.MaxStagedBytes),
 		KeepKeysForMs:  cmp.Or(change.KeepKeysForMs, base.KeepKeysForMs),
 		QuotaBytes:     cmp.Or(change.QuotaBytes, base.QuotaBytes),
+		Protected:      cmp.Or(change.Protected, base.Protected),
 		HardCap:        cmp.Or(change.HardCap, base.HardCap),
 	}
 }

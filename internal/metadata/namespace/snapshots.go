@@ -27,7 +27,7 @@ func (s step) createSnapshot(create *pb.CreateSnapshot) *pb.Result {
 		if s.Header.Level >= level.One && !earlier.Deleted {
 			source, err := s.sourceOfSnapshot(create)
 			if err == nil && source.Version == earlier.Version && source.Folder == earlier.Folder {
-				return requests.Replayed(source.Version)
+				return repeatSnapshot(create, earlier)
 			}
 		}
 		if s.Header.EraOffset != 0 && earlier.Deleted { // A mirror may not have been told of which version.
@@ -46,13 +46,21 @@ func (s step) createSnapshot(create *pb.CreateSnapshot) *pb.Result {
 	if err != nil {
 		return apply.Failed(err)
 	}
-	snapshot := &pb.Snapshot{Version: source.Version, UnixMs: s.UnixMs, Folder: source.Folder}
+	snapshot := &pb.Snapshot{Version: source.Version, UnixMs: s.UnixMs, Folder: source.Folder, Labels: create.Labels}
 	if source.Folder != "" {
 		wider := tree.FolderSnapshot(s.Rows, s.Header, create.Ref)
 		snapshot.CommittedUnixMs = cmp.Or(wider.GetCommittedUnixMs(), source.Entry(source.Version).GetUnixMs())
 	}
 	s.addSnapshot(create.GetName(), snapshot)
 	return apply.Succeeded(source.Version)
+}
+
+// repeatSnapshot must not let a caller believe that it has changed the labels.
+func repeatSnapshot(create *pb.CreateSnapshot, earlier *pb.Snapshot) *pb.Result {
+	if !names.HasLabels(earlier.Labels, create.Labels) {
+		return apply.Failed(errs.New(errs.Conflict, "the snapshot %q has that version already, with other labels, and those never change", create.Name))
+	}
+	return requests.Replayed(earlier.Version)
 }
 
 // addSnapshot takes a new name. Only an import gives one that is deleted already.
@@ -126,7 +134,7 @@ func (q query) listSnapshots(asked *pb.ListSnapshots) (*varvepb.ListSnapshotsRes
 		if !snapshot.Deleted || asked.GetRemoved() {
 			page.Snapshots = append(page.Snapshots, &varvepb.Snapshot{
 				Name: name, Version: snapshot.Version, CreatedUnixMs: snapshot.UnixMs, CommittedUnixMs: snapshot.CommittedUnixMs, Removed: snapshot.Deleted,
-				Folder: snapshot.Folder,
+				Folder: snapshot.Folder, Labels: snapshot.Labels,
 			})
 		}
 	}

@@ -62,6 +62,9 @@ func (s step) commitTransaction(commit *pb.CommitTransaction, id *varvepb.Reques
 	case t.Commit != nil:
 		return apply.Failed(errBusy(ref))
 	}
+	if err := checkState(lease, commit.IfState); err != nil {
+		return apply.Failed(err)
+	}
 	options := cmp.Or(commit.Options, &varvepb.CommitOptions{})
 	options.RequestId, options.Author = id.CloneVT(), cmp.Or(options.Author, t.Author)
 	t.OnConflict, options.IdempotencyKey = commit.OnConflict, cmp.Or(options.IdempotencyKey, t.IdempotencyKey)

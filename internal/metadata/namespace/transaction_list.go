@@ -28,7 +28,11 @@ func (q query) listTransactions(asked *pb.ListTransactions) *varvepb.ListTransac
 			page.Next = lease.Id
 			break
 		}
-		page.Transactions = append(page.Transactions, DescribeTransaction(lease, q.loggedMs))
+		described := DescribeTransaction(lease, q.loggedMs)
+		if q.header.Level >= level.Three {
+			described.MergeState = mergeState(lease)
+		}
+		page.Transactions = append(page.Transactions, described)
 	}
 	return page
 }

@@ -249,6 +249,9 @@ func (s step) abort(abort *pb.Abort) *pb.Result {
 	if err := s.checkMeant(ref, abort.GetBranchId(), outcome, false); err != nil {
 		return apply.Failed(err)
 	}
+	if err := s.checkRemover(s.leases.Open[outcome.GetLease()], abort.GetWriter()); err != nil {
+		return apply.Failed(err)
+	}
 	switch lease := s.leases.Open[outcome.GetLease()]; {
 	case lease != nil && abort.ByClient && lease.Transaction.Commit == nil && len(lease.Transaction.Jobs) == 0:
 		return apply.Failed(errs.New(errs.Conflict, "%s is a commit that is still being sent, and ends if its sender stops", ref))

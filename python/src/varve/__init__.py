@@ -6,6 +6,7 @@ with varve.transaction("tiles", message="reprocess June", key=job_id) as txn:
 print(txn.version)
 """
 
+from ._labels import Labels
 from ._watch import Watch, WatchedVersion
 from .address import Address
 from .changes import ABSENT, Change, Content, Copy, Delete, Put, Restore
@@ -49,8 +50,10 @@ def transaction(
     ttl: float = 0,
     size: int = 0,
     on_conflict: OnConflict = "",
+    labels: Labels = None,
 ) -> Transaction:
     """Begins a transaction in the cluster that the command line would find. See Client.transaction."""
     return Client().transaction(
-        namespace, message=message, author=author, key=key, if_head=if_head, ttl=ttl, size=size, on_conflict=on_conflict
-    )
+        namespace, message=message, author=author, key=key, if_head=if_head, ttl=ttl, size=size, on_conflict=on_conflict,
+        labels=labels,
+    )  # fmt: skip

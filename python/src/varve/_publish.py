@@ -12,6 +12,7 @@ from . import _wire
 from ._connection import BROKEN, CHUNK_BYTES, SMALL_BYTES
 from ._gateways import Failure
 from ._same import HEADER, same_for
+from ._labels import Labels, joined
 from ._session import Message, Session, Write
 from ._sources import Item
 from ._transport import PROTOBUF, Exchange
@@ -25,9 +26,9 @@ from .records import Outcome
 _CLOCK_SECONDS = 10
 
 
-def commit_options(message: str, author: str, key: str, if_head: int | None) -> Message:
-    options = {"message": message, "author": author, "idempotency_key": key, "if_head": if_head}
-    return {name: value for name, value in options.items() if value not in ("", None)}
+def commit_options(message: str, author: str, key: str, if_head: int | None, labels: Labels = None) -> Message:
+    options = {"message": message, "author": author, "idempotency_key": key, "if_head": if_head, "labels": joined(labels)}
+    return {name: value for name, value in options.items() if value not in ("", None, [])}
 
 
 class Publish:

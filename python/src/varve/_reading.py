@@ -10,6 +10,7 @@ from dataclasses import replace
 from pathlib import Path
 
 from ._downloads import Wanted, download
+from ._labels import Labels, joined
 from ._leases import Lease
 from ._same import Same, pinning, same_for
 from ._session import Message, Session
@@ -212,25 +213,25 @@ class Reading:
 
     # History
 
-    def log(self, address: Where) -> Iterator[LogEntry]:
-        """Yields, newest first, the commits that changed a file, a folder or the namespace.
+    def log(self, address: Where, *, labels: Labels = None) -> Iterator[LogEntry]:
+        """Yields, newest first, the commits that changed a file, a folder or the namespace, and have all the `labels`.
 
         A folder needs its final "/" only if a file has had its name. What has no commit and does not exist is NoSuchFile.
         """
         at = Address.parse(address)
         same = self._same(at)
         for meaning in dict.fromkeys([at, at.as_folder()]):
-            entries = self._log(meaning, same)
+            entries = self._log(meaning, same, {"labels": joined(labels)} if labels else {})
             if (first := next(entries, None)) is not None:
                 yield first
                 yield from entries
                 return
         self._check_exists([at], same)
 
-    def _log(self, at: Address, same: Same) -> Iterator[LogEntry]:
+    def _log(self, at: Address, same: Same, wanted: Message) -> Iterator[LogEntry]:
         page: Message = {"next": "0"}
         while True:
-            page = self._ask(at, "Log", {"ref": at.ref, "path": at.path, "from": page["next"]}, same)
+            page = self._ask(at, "Log", {"ref": at.ref, "path": at.path, "from": page["next"], **wanted}, same)
             yield from map(LogEntry._decode, page["entries"])
             if not int(page["next"]):
                 return

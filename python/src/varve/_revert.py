@@ -5,6 +5,7 @@ from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from dataclasses import replace
 
+from ._labels import Labels
 from ._publish import Publish, commit_options
 from ._reading import Reading
 from ._sources import Item
@@ -18,12 +19,12 @@ _NO_VERSION = 2**64 - 1
 _SECOND_ERA = 10**13
 
 
-def revert(client: Reading, at: Address, message: str, author: str, key: str) -> Outcome:
+def revert(client: Reading, at: Address, message: str, author: str, key: str, labels: Labels) -> Outcome:
     if not at.ref or client._may_change(at):
         raise Invalid(f"say which commit to undo, as in {at.namespace}@v42, or @~0 for the last")
 
     def commit(changes: Sequence[Change], message: str, if_head: int | None = None) -> Outcome:
-        options = commit_options(message, author, key, if_head)
+        options = commit_options(message, author, key, if_head, labels)
         if key:
             # By the time of a repeat, a ref such as ~0 means another commit. The command line makes the same digest.
             options["key_digest"] = hashlib.sha256(f"revert {at.ref}/{at.path}".encode(errors="replace")).digest()

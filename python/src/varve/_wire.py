@@ -53,6 +53,7 @@ def commit_part(request_id: Mapping[str, str], options: Mapping[str, Any]) -> by
     fields = _fixed(1, int(request_id["namespace_id"]), 8) + _number(2, int(request_id["birth_ms"]))
     fields = _bytes(1, fields + _bytes(3, base64.b64decode(request_id["nonce"])))
     fields += _text(2, options.get("message", "")) + _text(3, options.get("idempotency_key", ""))
+    fields += b"".join(_text(195, label) for label in options.get("labels", ()))
     if "write_name" in options:
         fields += _bytes(521, options["write_name"])
     if "key_digest" in options:

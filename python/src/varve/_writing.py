@@ -6,6 +6,7 @@ from contextlib import nullcontext, suppress
 from dataclasses import replace
 from typing import Literal
 
+from ._labels import Labels
 from ._leases import Lease
 from ._publish import Publish, commit_options
 from ._reading import Reading, Where
@@ -32,6 +33,7 @@ class Writing(Reading):
         author: str = "",
         key: str = "",
         if_head: int | None = None,
+        labels: Labels = None,
         protection: Protection = "",
         workers: int = 1,
         # With resume, a repeat after a cut at half moves under 60% of the bytes; its speed was not measured. It is off because
@@ -45,7 +47,7 @@ class Writing(Reading):
         Of large files it sends only the blocks that the namespace lacks. With `resume`, or several `workers`, a repeat of one
         that was cut off goes on where it stopped.
         """
-        to, options = Address.parse(namespace), commit_options(message, author, key, if_head)
+        to, options = Address.parse(namespace), commit_options(message, author, key, if_head, labels)
         if to.path or to.ref and (options or not (to.in_transaction or to.named)):
             raise Invalid(
                 f"cannot publish to {to}: name a namespace, or a branch or transaction and leave the options to its commit"
@@ -74,16 +76,19 @@ class Writing(Reading):
         if_version: int | None = None,
         message: str = "",
         key: str = "",
+        labels: Labels = None,
     ) -> Outcome:
         """Publishes one file."""
         at = Address.parse(address)
         put = Put(at.path, content, content_type=content_type, metadata=metadata, if_version=if_version)
-        return self.publish(at.with_path(""), [put], message=message, key=key)
+        return self.publish(at.with_path(""), [put], message=message, key=key, labels=labels)
 
-    def delete(self, address: Where, *, recursive: bool = False, message: str = "", key: str = "") -> Outcome:
+    def delete(
+        self, address: Where, *, recursive: bool = False, message: str = "", key: str = "", labels: Labels = None
+    ) -> Outcome:
         """Deletes a file, or with `recursive` a folder."""
         at = Address.parse(address).as_folder() if recursive else Address.parse(address)
-        return self.publish(at.with_path(""), [Delete(at.path, recursive=recursive)], message=message, key=key)
+        return self.publish(at.with_path(""), [Delete(at.path, recursive=recursive)], message=message, key=key, labels=labels)
 
     def upload(
         self,
@@ -92,6 +97,7 @@ class Writing(Reading):
         *,
         message: str = "",
         key: str = "",
+        labels: Labels = None,
         # follow_links publishes the bytes behind a link; nothing was measured. It is off so that a tree comes back as it was
         # (journal 67 and 85). Turn it on when readers will not have the links' targets.
         follow_links: bool = False,
@@ -105,11 +111,13 @@ class Writing(Reading):
         and a repeat goes on where it stopped."""
         at = Address.parse(address)
         puts = local_files(local_path(local), at.path, follow_links, keep_links)
-        return self.publish(at.with_path(""), puts, message=message, key=key, workers=workers, resume=True, progress=progress)
+        return self.publish(
+            at.with_path(""), puts, message=message, key=key, labels=labels, workers=workers, resume=True, progress=progress
+        )
 
-    def revert(self, address: Where, *, message: str = "", author: str = "", key: str = "") -> Outcome:
+    def revert(self, address: Where, *, message: str = "", author: str = "", key: str = "", labels: Labels = None) -> Outcome:
         """Makes a version that undoes one commit, or its part under a path. If later ones have changed that, it is a Conflict."""
-        return revert(self, Address.parse(address), message, author, key)
+        return revert(self, Address.parse(address), message, author, key, labels)
 
     def _bound(self, at: Address) -> Address:
         """Ties an address to the branch that has its name now. If none has, the write says what is wrong."""

@@ -8,6 +8,7 @@ from dataclasses import asdict
 from typing import Any
 
 from ._gateways import chance
+from ._labels import Labels, joined
 from ._leases import begin
 from ._publish import commit_options
 from ._reading import Where
@@ -66,6 +67,7 @@ class Client(Sharing):
         ttl: float = 0,
         size: int = 0,
         on_conflict: OnConflict = "",
+        labels: Labels = None,
     ) -> Transaction:
         """Begins a transaction. It expires once unused for `ttl` seconds, or with 0 for the gateway's default.
 
@@ -74,11 +76,13 @@ class Client(Sharing):
         Once that version has expired, it raises AlreadyCommitted.
         """
         fields = {"ttl_ms": math.ceil(ttl * 1000), "author": author, "bytes": size, "idempotency_key": key}
-        return self._begin(_whole(namespace), fields, commit_options(message, author, key, if_head), on_conflict)
+        return self._begin(_whole(namespace), fields, commit_options(message, author, key, if_head, labels), on_conflict)
 
-    def join(self, address: Where, *, message: str = "", author: str = "", key: str = "", branch_id: int = 0) -> Transaction:
+    def join(
+        self, address: Where, *, message: str = "", author: str = "", key: str = "", branch_id: int = 0, labels: Labels = None
+    ) -> Transaction:
         """Returns a handle on a transaction or a branch that any process began. A `with` block around it commits it."""
-        return Transaction(self, _whole(address), None, commit_options(message, author, key, None), branch_id=branch_id)
+        return Transaction(self, _whole(address), None, commit_options(message, author, key, None, labels), branch_id=branch_id)
 
     def create_branch(self, address: Where, name: str, *, author: str = "") -> Transaction:
         """Makes a transaction that has a name and does not expire, at the address's version. Its address is NAMESPACE@NAME."""
@@ -95,10 +99,12 @@ class Client(Sharing):
         key: str = "",
         on_conflict: OnConflict = "",
         branch_id: int = 0,
+        labels: Labels = None,
     ) -> Outcome:
         """Makes one version of all that the branch has changed, which ends it. See Transaction.commit."""
         message = message or f"merge {Address.parse(address).ref}"
-        return self.join(address, message=message, author=author, key=key, branch_id=branch_id).commit(on_conflict=on_conflict)
+        branch = self.join(address, message=message, author=author, key=key, branch_id=branch_id, labels=labels)
+        return branch.commit(on_conflict=on_conflict)
 
     def delete_branch(self, address: Where, *, branch_id: int = 0) -> None:
         """Drops all that was written to it. One that was merged is gone already."""
@@ -129,7 +135,7 @@ class Client(Sharing):
 
     # Snapshots
 
-    def create_snapshot(self, address: Where, name: str) -> Outcome:
+    def create_snapshot(self, address: Where, name: str, *, labels: Labels = None) -> Outcome:
         """Names the address's version for ever. The same name for the same version succeeds again, as a replay.
 
         With a folder, such as "tiles/2027/06/", the snapshot has and keeps only that.
@@ -137,7 +143,8 @@ class Client(Sharing):
         at = Address.parse(address)
         if at != at.as_folder():
             raise Invalid(f"a snapshot is of a namespace or of a folder; for a folder write {at}/")
-        request = {"namespace": at.namespace, "ref": at.ref, "name": name, **({"folder": at.path} if at.path else {})}
+        request: Message = {"namespace": at.namespace, "ref": at.ref, "name": name, **({"folder": at.path} if at.path else {})}
+        request |= {"labels": joined(labels)} if labels else {}
         advice = "it is safe to repeat: the same name for the same version succeeds"
         return Outcome._decode(
             self._session.write(at.namespace, "CreateSnapshot", lambda id: {**request, "request_id": id}, advice)

@@ -5,6 +5,8 @@ from dataclasses import MISSING, dataclass, field, fields
 from datetime import UTC, datetime
 from typing import Any, TypeVar
 
+from ._labels import split
+
 R = TypeVar("R", bound="_Record")
 #: It tells one write of a path from every other, in a transaction or a branch too.
 Stamp = tuple[int, int]
@@ -33,6 +35,8 @@ class _Record:
         for part in fields(cls):
             if part.type == datetime | None:
                 values[part.name] = _time_at(int(message.get(part.name + "_unix_ms", message.get("unix_ms", 0))))
+            elif part.name == "labels":
+                values["labels"] = split(message.get("labels", ()))
             elif part.name in message or part.default is MISSING:  # An older gateway lacks the newer fields.
                 values[part.name] = int(message[part.name]) if part.type is int else message[part.name]
         return cls(**values)
@@ -116,6 +120,7 @@ class Snapshot(_Record):
     created: datetime | None
     #: Set if it has only this folder of the version.
     folder: str = ""
+    labels: Mapping[str, str] = field(default_factory=dict, hash=False, kw_only=True)
 
 
 @dataclass(frozen=True)
@@ -157,6 +162,7 @@ class LogEntry(_Record):
     thinned: bool = False
     #: In a file's log, if the version that wrote it has been thinned out: a kept one that has it.
     kept_in: int = 0
+    labels: Mapping[str, str] = field(default_factory=dict, hash=False, kw_only=True)
 
 
 @dataclass(frozen=True)

@@ -55,7 +55,7 @@ func (t Tree) Log(q *pb.Log) (*varvepb.LogResponse, error) {
 				entry, version = thinnedAt(path, t.Header.Oldest)
 			}
 		}
-		if entry != nil {
+		if entry != nil && names.HasLabels(entry.Labels, q.GetLabels()) {
 			page.Entries, bytes = append(page.Entries, entry), bytes+entry.SizeVT()
 		}
 	}
@@ -92,6 +92,7 @@ func (t Tree) Entry(version uint64) *varvepb.LogEntry {
 	}
 	return &varvepb.LogEntry{
 		Version: version, UnixMs: row.GetUnixMs(), Author: row.GetAuthor(), Committer: row.GetCommitter(), Message: row.GetMessage(), Changes: row.GetChanges(),
+		Labels: row.GetLabels(),
 	}
 }
 
