@@ -15,6 +15,7 @@ branches are listed before that, so a branch is dropped only after its merge has
 **The source holds later versions.** A pin keeps one version, and the feed needs all that follow it. Without `holds_later`, a source with a
 short retention makes the mirror skip, and a skip lets all older versions expire in the mirror: the copy would lose its history to the
 source's retention. The hold lasts for an hour without progress, so a mirror that is stuck cannot fill its source's disks.
+Both this hold and the mirror's own only put expiry off, which `model/history.pml` already lets happen at any pace.
 
 | after versions have expired all the same | verdict |
 | --- | --- |

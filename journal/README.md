@@ -30,6 +30,9 @@ This index has the main decisions that stand. The other entries are refinements,
 | What holds the room is found by a scan, and only lasting growth is a forecast. | [393](393-seeing-it-coming.md) |
 | A freed name rests, and no version number is given twice. | [102](102-freed-names-rest.md) |
 | A repeated job is replayed while its base is kept, and is refused after that. | [338](338-a-late-repeat-is-refused-at-its-beginning.md) |
+| A gateway polls once for all its watchers. | [440](440-watching.md) |
+| A mirror that follows keeps its state in its own log, and holds its source's versions. | [441](441-a-mirror-that-follows.md) |
+| Labels are a list, and the log decides what a protected namespace takes. | [442](442-labels-and-reviews.md) |
 
 ## Old disks and lost majorities
 

@@ -26,6 +26,10 @@ func (a *app) follow(ctx context.Context, options mirror.Options) error {
 		say("still trying: " + messageOf(err))
 	}
 	err := mirror.Follow(ctx, options)
+	if ctx.Err() != nil && a.timeout == 0 { // To be stopped is how it ends, and no failure of its unit.
+		say("stopped; repeat the command, and it goes on where it was")
+		return nil
+	}
 	if code := client.Code(err); a.resumable != "" && (code == client.Conflict || code == client.NotFound) {
 		a.resumable = "What has been brought stays as it is."
 	}

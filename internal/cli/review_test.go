@@ -11,7 +11,7 @@ import (
 	"github.com/tidewater-imaging/varve/client"
 )
 
-func localFile(t *testing.T, content string) string {
+func fileWith(t *testing.T, content string) string {
 	file := filepath.Join(t.TempDir(), "file")
 	must(t, os.WriteFile(file, []byte(content), 0o600))
 	return file
@@ -19,7 +19,7 @@ func localFile(t *testing.T, content string) string {
 
 func TestLabelsAreKeptShownAndFilteredBy(t *testing.T) {
 	s := newShell(t)
-	file := localFile(t, "1")
+	file := fileWith(t, "1")
 	s.want(0, "put", file, "varve://tiles/a", "--label", "job=7", "--label", "inputs=a,b=c")
 	s.put("b", "2")
 	s.want(0, "branch", "create", "varve://tiles", "work")
@@ -62,13 +62,13 @@ func TestAMergeTakesOnlyTheStateThatWasReviewed(t *testing.T) {
 	s.put("a/old", "old")
 	s.put("b/kept", "kept")
 	s.want(0, "branch", "create", "varve://tiles", "work")
-	s.want(0, "put", localFile(t, "12345"), "varve://tiles@work/a/x/new")
-	s.want(0, "put", localFile(t, "1"), "varve://tiles@work/contested")
+	s.want(0, "put", fileWith(t, "12345"), "varve://tiles@work/a/x/new")
+	s.want(0, "put", fileWith(t, "1"), "varve://tiles@work/contested")
 	s.put("contested", "theirs")
 	review := func() client.Review {
 		return result[client.Review](s, "branch", "merge", "varve://tiles@work", "--dry-run")
 	}
-	for _, write := range [][]string{{"rm", "varve://tiles@work/a/old"}, {"put", localFile(t, "54321"), "varve://tiles@work/a/x/new"}, {"mv", "-r", "varve://tiles@work/b/", "varve://tiles@work/c/"}} {
+	for _, write := range [][]string{{"rm", "varve://tiles@work/a/old"}, {"put", fileWith(t, "54321"), "varve://tiles@work/a/x/new"}, {"mv", "-r", "varve://tiles@work/b/", "varve://tiles@work/c/"}} {
 		state := review().State
 		s.want(0, write...)
 		s.want(3, "branch", "merge", "varve://tiles@work", "--if-state", state, "--on-conflict", "ours")
@@ -97,7 +97,7 @@ func TestOnlyAdminsChangeAProtectedNamespace(t *testing.T) {
 		s.want(0, "key", "create", name, right, "tiles", "--write-config", config)
 		return shell{t, s.endpoint, config, nil}
 	}
-	owner, ada, bea, file := as("owner", "--admin-of"), as("ada", "--write"), as("bea", "--write"), localFile(t, "1")
+	owner, ada, bea, file := as("owner", "--admin-of"), as("ada", "--write"), as("bea", "--write"), fileWith(t, "1")
 	ada.want(0, "put", file, "varve://tiles/a", "--key", "before")
 	ada.want(7, "ns", "set", "tiles", "--protected")
 	owner.want(0, "ns", "set", "tiles", "--protected")

@@ -11,8 +11,8 @@ import google_crc32c
 from . import _wire
 from ._connection import BROKEN, CHUNK_BYTES, SMALL_BYTES
 from ._gateways import Failure
-from ._same import HEADER, same_for
 from ._labels import Labels, joined
+from ._same import HEADER, same_for
 from ._session import Message, Session, Write
 from ._sources import Item
 from ._transport import PROTOBUF, Exchange

@@ -17,7 +17,7 @@ _PAUSE_AFTER_OUTAGE = 0.25
 class WatchedVersion(LogEntry):
     """A new version."""
 
-    #: Set on the first version after a recovery, or after a mirror's forced promotion: the version that the namespace went on from.
+    #: Set on the first version after a recovery, or after a mirror's forced promotion: the one that it went on from.
     #: Any that were made between the two are lost. Such a version comes to the watchers of every folder.
     recovered_from: int | None = None
 
