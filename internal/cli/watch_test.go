@@ -63,7 +63,7 @@ func TestAWatchGivesAFoldersVersionsWhetherItIsBehindOrWaits(t *testing.T) {
 }
 
 func TestAWatchRefusesWhatItCannotFollow(t *testing.T) {
-	s := newShell(t, "--keep-versions", "2")
+	s := newShell(t, "--keep-versions", "2", "--keep-for", "0")
 	for i := range 5 {
 		s.put("file", fmt.Sprint(i))
 	}

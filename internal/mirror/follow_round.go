@@ -217,6 +217,6 @@ func (j *job) checkSkip(source, mirror *pb.Namespace) error {
 		return nil
 	}
 	return halt{errs.New(errs.Conflict, "the source's versions after %[1]d expired before they were brought, and to go on past them, the mirror would have to let go of "+
-		"all up to there that no snapshot keeps. Allow that with `varve ns set %[2]s --keep-versions 1`, and set its retention back once it has caught up. "+
+		"all up to there that no snapshot keeps. Allow that with `varve ns set %[2]s --keep-versions 1 --keep-for 0`, and set its retention back once it has caught up. "+
 		"Or keep it as it is, and make another mirror", mirror.Head, j.Name)}
 }
