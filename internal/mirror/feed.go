@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-imaging/varve/client"
+	"github.com/tidewater-imaging/varve/internal/base/era"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	pb "github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -16,6 +17,9 @@ type sink func(*pb.FeedVersion) error
 
 // readCommits gives each of the source's versions that follow one, up to another. The first begins at the path `from`.
 func (j *job) readCommits(ctx context.Context, after uint64, from string, upTo uint64, give sink) error {
+	if era.Of(after) == era.Of(upTo) && after < upTo { // Every gap leads into another era.
+		return j.source.followAhead(ctx, after, from, upTo, give)
+	}
 	return j.source.follow(ctx, &pb.FeedRequest{After: after, From: from, UpTo: upTo}, give)
 }
 
@@ -53,22 +57,29 @@ func (s *site) follow(ctx context.Context, request *pb.FeedRequest, give sink) e
 		page, err := ask[pb.FeedResponse](ctx, s, "Feed", request)
 		if err != nil {
 			return err
-		} else if len(page.Versions) == 0 {
-			return s.blamed(errs.New(errs.NotFound, "there is no version after %d", request.After))
 		}
-		for _, part := range page.Versions {
-			request.From = part.Next
-			if part.Next == "" {
-				request.After = part.Entry.GetVersion()
-			}
-			if err := give(part); err != nil {
-				return err
-			}
-		}
-		if request.From == "" && request.After >= request.UpTo {
-			return nil
+		isWhole, err := s.givePage(request, page, give)
+		if err != nil || isWhole {
+			return err
 		}
 	}
+}
+
+// givePage moves a request on past a page, and reports whether that was its last.
+func (s *site) givePage(request *pb.FeedRequest, page *pb.FeedResponse, give sink) (isWhole bool, _ error) {
+	if len(page.Versions) == 0 {
+		return false, s.blamed(errs.New(errs.NotFound, "there is no version after %d", request.After))
+	}
+	for _, part := range page.Versions {
+		request.From = part.Next
+		if part.Next == "" {
+			request.After = part.Entry.GetVersion()
+		}
+		if err := give(part); err != nil {
+			return false, err
+		}
+	}
+	return request.From == "" && request.After >= request.UpTo, nil
 }
 
 // subtract turns all the files of a later version of the source into its changes to the mirror's head.
