@@ -19,6 +19,12 @@ changes lists no folders, and each folder's watcher then asks once by itself.
 **A wrong guess.** The door counts answers that take over 120 ms as a sign of a queue, and tells all clients to stop hedging. Idle watchers
 would have made every gateway look busy for good, so their requests do not count.
 
+**Measured once,** on six nodes in memory, on a machine of 32 cores that other work kept full. `hot.json` ran with a tenth of its data, and 5,000
+watchers followed the hot namespace for 35 s: 500 of them a folder that was written, and the rest quiet ones. 134,019 versions arrived, after
+50 ms at the median, 112 ms at p99 and 194 ms at most, counted from the leader's stamp, which is before the commit's acknowledgement. The load
+made 10,200 commits a second with none wrong. It missed its limit on latency (p99 87 ms), and no run without watchers was timed beside it, so
+what they cost is not known.
+
 ## How it meets the rest
 
 | with | what happens |

@@ -39,6 +39,18 @@ and not complete, which reads as lost.
 **What failed.** At first a round that had put the branches off still moved the moment that the mirror reports as level. A test found a forced
 promotion that claimed writes to a branch which it lacked. That moment is now the start of the last round that brought the branches too.
 
+## Beside a hot namespace
+
+`hot.json` ran for 45 s with a tenth of its data, on two clusters of six nodes in memory. A proxy put 80 ms between the program and the source.
+Each way was run once, on a machine of 32 cores that other work kept full, so the source's own rate differs.
+
+| how the feed is read | the source's versions a second | the mirror's, meanwhile | lag |
+| --- | --- | --- | --- |
+| a page after another | 10,600 | 6,000 | 35 s after a minute, and growing |
+| eight spans of 500 versions at once | 8,500 | 7,500 | at most 26 s, and level within 9 s of the load's end |
+
+So it has not been shown to keep within 60 s at the full rate for long. The imports are still sent one after another, and are the next to look at.
+
 ## How it meets the rest
 
 | with | what happens |
