@@ -59,6 +59,7 @@ func operations() []operation {
 		read("List", in),
 		read("ReadFiles", in+`, "paths": ["kept"]`),
 		read("Log", in),
+		read("Watch", in),
 		read("Diff", in+`, "from_ref": "v0"`),
 		read("ListSnapshots", in),
 		read("Feed", in),
