@@ -35,10 +35,19 @@ type Audit struct {
 
 // Audit changes nothing, and may take minutes. An audit that finds faults is no error.
 func (c *Client) Audit(ctx context.Context, namespace string) (Audit, error) {
+	return c.audit(ctx, namespace, false)
+}
+
+// QuickAudit is Audit, but the stores go by listings of their folders. It finds a shard that has gone, and not one whose bytes are spoiled.
+func (c *Client) QuickAudit(ctx context.Context, namespace string) (Audit, error) {
+	return c.audit(ctx, namespace, true)
+}
+
+func (c *Client) audit(ctx context.Context, namespace string, quick bool) (Audit, error) {
 	if err := names.CheckNamespace(namespace); err != nil {
 		return Audit{}, err
 	}
-	body, err := (&varvepb.AuditRequest{Namespace: namespace}).MarshalVT()
+	body, err := (&varvepb.AuditRequest{Namespace: namespace, Quick: quick}).MarshalVT()
 	if err != nil {
 		return Audit{}, localFailure(err).err
 	}

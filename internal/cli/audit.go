@@ -13,9 +13,16 @@ import (
 )
 
 func (a *app) auditCommand() *cobra.Command {
+	var quick bool
+	auditor := func(c *client.Client) auditFunc {
+		if quick {
+			return c.QuickAudit
+		}
+		return c.Audit
+	}
 	command := a.reading("audit NS", "Recount a namespace and compare it with the disks; exits 0 only if it is clean", 1,
 		inNamespace(func(ctx context.Context, c *client.Client, args []string) error {
-			audit, err := c.Audit(ctx, args[0])
+			audit, err := auditor(c)(ctx, args[0])
 			if err != nil {
 				return err
 			}
@@ -29,6 +36,7 @@ and may take minutes. Garbage that is not yet collected is reported, and is no f
 	var all bool
 	jobs := uint32(defaultAuditJobs)
 	command.Use = "audit NS | --all"
+	command.Flags().BoolVar(&quick, "quick", false, "go by the stores' listings of their folders, which finds shards that have gone but not spoiled ones")
 	command.Flags().BoolVar(&all, "all", false, "audit every namespace")
 	command.Flags().Var(valueFlag("N", &jobs, positive[uint32](parseNumber)), "jobs", "with --all, how many at a time (default 8)")
 	one := command.RunE
@@ -42,12 +50,16 @@ and may take minutes. Garbage that is not yet collected is reported, and is no f
 		if !all {
 			return one(command, args)
 		}
-		return a.act(command.Context(), nil, func(ctx context.Context, c *client.Client, _ []string) error { return a.auditAll(ctx, c, int(jobs)) })
+		return a.act(command.Context(), nil, func(ctx context.Context, c *client.Client, _ []string) error {
+			return a.auditAll(ctx, c, auditor(c), int(jobs))
+		})
 	}
 	return command
 }
 
 const defaultAuditJobs = 8
+
+type auditFunc func(ctx context.Context, namespace string) (client.Audit, error)
 
 // namedAudit is one namespace's part of an audit of all. One that could not be made is not clean.
 type namedAudit struct {
@@ -56,7 +68,7 @@ type namedAudit struct {
 	Error string `json:"error,omitempty"`
 }
 
-func (a *app) auditAll(ctx context.Context, c *client.Client, jobs int) error {
+func (a *app) auditAll(ctx context.Context, c *client.Client, auditOne auditFunc, jobs int) error {
 	namespaces, err := c.ListNamespaces(ctx)
 	if err != nil {
 		return err
@@ -67,10 +79,10 @@ func (a *app) auditAll(ctx context.Context, c *client.Client, jobs int) error {
 	work.SetLimit(jobs)
 	for i, ns := range namespaces {
 		work.Go(func() error {
-			audit, err := c.Audit(ctx, ns.Name)
+			audit, err := auditOne(ctx, ns.Name)
 			// A leader runs few audits at once, and those ahead may well be this command's own.
 			for tries := 1; client.Code(err) == client.Overloaded && tries < len(namespaces); tries++ {
-				audit, err = c.Audit(ctx, ns.Name)
+				audit, err = auditOne(ctx, ns.Name)
 			}
 			if audits[i] = (namedAudit{Namespace: ns.Name, Audit: audit}); err != nil {
 				audits[i].Error = err.Error()

@@ -4,8 +4,12 @@ import (
 	"crypto/rand"
 	"fmt"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tidewater-imaging/varve/client"
 	"github.com/tidewater-imaging/varve/internal/node"
@@ -18,6 +22,20 @@ type smallDisks struct {
 	stores []*process
 	c      *client.Client
 	files  int
+	// opens counts those of large shards' files.
+	opens atomic.Int64
+}
+
+type openCountingFS struct {
+	vfs.FS
+	opens *atomic.Int64
+}
+
+func (f openCountingFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
+	if strings.Contains(path, "/store/large/") {
+		f.opens.Add(1)
+	}
+	return f.FS.Open(path, options...)
 }
 
 func newSmallDisks(t *testing.T, roomBytes int64) *smallDisks {
@@ -27,7 +45,7 @@ func newSmallDisks(t *testing.T, roomBytes int64) *smallDisks {
 		config := blank(name, zone, "n1:1")
 		config.Roles, config.RepairAfter, config.TrashFor, config.LeaseLife = roles, time.Second, 100*time.Millisecond, 2*time.Second
 		if roles[0] == "store" {
-			config.FS, config.ReserveBytes = sizedFS{config.FS, reserveBytes + roomBytes}, reserveBytes
+			config.FS, config.ReserveBytes = sizedFS{openCountingFS{config.FS, &d.opens}, reserveBytes + roomBytes}, reserveBytes
 		}
 		return d.start(config)
 	}
@@ -174,5 +192,45 @@ func TestNothingOfAZoneInMaintenanceIsRebuiltUntilAPackLosesMoreOrItRunsOut(t *t
 	d.awaitCounts("the zone's shards are rebuilt", func(counts []int) bool { return counts[6]+counts[7] == 0 })
 	if ended, err := d.c.EndMaintenance(ctx, zone); err != nil || len(ended.Nodes) != 2 || d.hasProblem(d.c, "NODE_MAINTENANCE", "") {
 		t.Errorf("a needless end gave %v, %v", ended, err)
+	}
+}
+
+func TestRoutineChecksAndCleanRestartsOpenNoShardsAndFindOneThatHasVanished(t *testing.T) {
+	d, ctx := newSmallDisks(t, 512<<20), t.Context()
+	d.write(40)
+	holders := d.holders()[0]
+	okToStop := func(name string) bool {
+		verdict, err := d.c.OkToStop(ctx, name)
+		return err == nil && verdict.OK
+	}
+	d.opens.Store(0)
+	for i, p := range d.stores[:2] {
+		d.await("it is ok to stop", func() bool { return okToStop(p.Name) })
+		d.stores[i] = d.start(d.stopAll(p)[0])
+		d.awaitSettled(append([]*process{d.head}, d.stores...))
+	}
+	d.await("the stores that restarted are checked", func() bool {
+		audit, err := d.c.QuickAudit(ctx, "tiles")
+		return err == nil && audit.Clean && audit.Shards == 120 && okToStop("s2") && okToStop(holders[0])
+	})
+	// Scrubbing begins with one shard of each store.
+	if opens := d.opens.Load(); opens > int64(len(d.stores)+2) {
+		t.Errorf("%d shards were opened", opens)
+	}
+	_, err := d.c.Audit(ctx, "tiles")
+	if opens := d.opens.Load(); err != nil || opens < 120 {
+		t.Errorf("a full audit opened %d, and gave %v", opens, err)
+	}
+
+	for _, name := range holders[1:] {
+		p := d.stores[name[1]-'0']
+		files, err := p.FS.List("/node/store/large")
+		must(t, err)
+		for _, file := range files {
+			must(t, p.FS.Remove("/node/store/large/"+file))
+		}
+	}
+	if audit, err := d.c.QuickAudit(ctx, "tiles"); err != nil || audit.Clean || audit.MissingShards == 0 {
+		t.Errorf("without the files of two stores, the audit gave %+v, %v", audit, err)
 	}
 }

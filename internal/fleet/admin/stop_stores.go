@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
-	"github.com/tidewater-imaging/varve/internal/metadata/level"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/blocks"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -35,7 +35,7 @@ func (f *Fleet) askStores(ctx context.Context, nodes []uint32, t turnout) (why r
 		progress = &stopProgress{nodes: nodes, began: time.Now()}
 	}
 	stop := removal{Fleet: f, nodes: nodes, answered: t.answered, failed: t.failed}
-	if m.ClusterLevel() >= level.Three {
+	if m.StoresList() {
 		stop.listedSince = progress.began
 	}
 	var needy, unfinished []string
@@ -57,6 +57,9 @@ func (f *Fleet) askStores(ctx context.Context, nodes []uint32, t turnout) (why r
 // countStranded stops at the first page with packs that read now, and would not without the nodes.
 func (r removal) countStranded(ctx context.Context, ns *clusterpb.Namespace, progress *stopProgress) (int, error) {
 	list, withAll := &pb.ListHeld{Node: r.nodes[0], MoreNodes: r.nodes[1:]}, removal{Fleet: r.Fleet, answered: r.answered, failed: r.failed}
+	if !r.listedSince.IsZero() {
+		list.Limit = blocks.MaxHeldPerPage
+	}
 	for {
 		if from, begun := progress.next.Load(ns.Id); begun {
 			list.From = from.([]byte)

@@ -16,6 +16,9 @@ func NewEntry(command *clusterpb.Command) ([]byte, error) {
 // Level is that of the rules by which the root applies its log.
 func (m *Map) Level() uint32 { return m.level }
 
+// StoresList reports whether stores may be asked to answer from listings of their folders.
+func (m *Map) StoresList() bool { return m.ClusterLevel() >= level.Three }
+
 // ClusterLevel is the one that nodes go by. Level 0 ends with the root's first entry, for which nothing waits.
 func (m *Map) ClusterLevel() uint32 { return max(m.level, level.One) }
 

@@ -43,8 +43,12 @@ func Serve(net *transport.Net, host *consensus.Host, maps *cluster.Cache) {
 }
 
 // Ask has a namespace audited by the node that leads it. An audit that loses its leader is unavailable.
-func Ask(ctx context.Context, net *transport.Net, leader uint32, group uint64) (*varvepb.AuditResponse, error) {
-	stream, err := net.Stream(ctx, transport.Peer{Node: leader}, transport.KindAudit, &metapb.Request{Group: group}, nil)
+func Ask(ctx context.Context, net *transport.Net, leader uint32, group uint64, quick bool) (*varvepb.AuditResponse, error) {
+	options, err := (&varvepb.AuditRequest{Quick: quick}).MarshalVT()
+	if err != nil {
+		return nil, err
+	}
+	stream, err := net.Stream(ctx, transport.Peer{Node: leader}, transport.KindAudit, &metapb.Request{Group: group, Body: options}, nil)
 	if err != nil {
 		return nil, errs.From(err, errs.Unavailable)
 	}
@@ -61,8 +65,8 @@ func Ask(ctx context.Context, net *transport.Net, leader uint32, group uint64) (
 }
 
 func (s *server) serve(ctx context.Context, _ transport.Peer, header []byte, _ io.Reader, w io.Writer) error {
-	request := &metapb.Request{}
-	if err := request.UnmarshalVT(header); err != nil || request.Group == cluster.RootGroup {
+	request, options := &metapb.Request{}, &varvepb.AuditRequest{}
+	if request.UnmarshalVT(header) != nil || options.UnmarshalVT(request.Body) != nil || request.Group == cluster.RootGroup {
 		return errs.New(errs.Invalid, "an audit must name a namespace")
 	}
 	select {
@@ -73,7 +77,7 @@ func (s *server) serve(ctx context.Context, _ transport.Peer, header []byte, _ i
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	response, err := s.audit(ctx, request.Group)
+	response, err := s.audit(ctx, request.Group, options.Quick)
 	if err != nil {
 		return err
 	}
@@ -84,7 +88,7 @@ func (s *server) serve(ctx context.Context, _ transport.Peer, header []byte, _ i
 	return err
 }
 
-func (s *server) audit(ctx context.Context, group uint64) (*varvepb.AuditResponse, error) {
+func (s *server) audit(ctx context.Context, group uint64, quick bool) (*varvepb.AuditResponse, error) {
 	rows, err := s.freshView(ctx, group)
 	if err != nil {
 		return nil, err
@@ -92,7 +96,7 @@ func (s *server) audit(ctx context.Context, group uint64) (*varvepb.AuditRespons
 	defer rows.Close()
 	r := newReport()
 	recount(ctx, rows, r)
-	if err := s.compareDisks(ctx, group, rows, r); err != nil {
+	if err := s.compareDisks(ctx, group, rows, r, quick); err != nil {
 		return nil, err
 	}
 	if err := rows.Err(); err != nil {

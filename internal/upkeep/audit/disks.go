@@ -23,7 +23,9 @@ import (
 
 const (
 	shardsPerPage = store.PromptShards
-	maxSuspects   = 4096
+	// A quick audit opens only what is missing, which takes no seek.
+	shardsPerQuickPage = 2048
+	maxSuspects        = 4096
 	// A store is asked for a page so often, this far apart, before it counts as silent.
 	listAttempts = 3
 	listPause    = 300 * time.Millisecond
@@ -42,6 +44,8 @@ type comparison struct {
 	disks    map[transport.Peer]*disk
 	suspects []suspect
 	listings sync.WaitGroup
+	// quickSince, unless zero, lets the stores go by listings of their folders that are no older.
+	quickSince time.Time
 }
 
 type suspect struct {
@@ -68,8 +72,13 @@ type listing struct {
 	err    error
 }
 
-func (s *server) compareDisks(ctx context.Context, group uint64, rows *tables.Reader, r report) error {
+func (s *server) compareDisks(ctx context.Context, group uint64, rows *tables.Reader, r report, quick bool) error {
 	c := &comparison{server: s, report: r, group: group, nodes: s.maps.Map(), disks: map[transport.Peer]*disk{}}
+	if quick && c.nodes.StoresList() {
+		c.quickSince = time.Now()
+	} else if quick {
+		r.note("every shard was opened, since a quick audit needs `varve upgrade finish`")
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer c.listings.Wait()
 	defer cancel()
@@ -191,7 +200,7 @@ func (c *comparison) askForPage(ctx context.Context, d *disk, from block.ShardNa
 	c.listings.Go(func() {
 		for attempt := 1; ; attempt++ {
 			asking, cancel := context.WithTimeout(ctx, listTimeout)
-			shards, err := c.stores.List(asking, d.peer, from, shardsPerPage)
+			shards, err := c.list(asking, d.peer, from)
 			cancel()
 			if err == nil || attempt == listAttempts || ctx.Err() != nil || c.nodes.Node(d.peer.Node).GetDown() {
 				d.coming <- listing{shards, err}
@@ -202,13 +211,27 @@ func (c *comparison) askForPage(ctx context.Context, d *disk, from block.ShardNa
 	})
 }
 
+func (c *comparison) pageShards() int {
+	if c.quickSince.IsZero() {
+		return shardsPerPage
+	}
+	return shardsPerQuickPage
+}
+
+func (c *comparison) list(ctx context.Context, on transport.Peer, from block.ShardName) ([]store.Shard, error) {
+	if c.quickSince.IsZero() {
+		return c.stores.List(ctx, on, from, c.pageShards())
+	}
+	return c.stores.ListSince(ctx, on, from, c.pageShards(), c.quickSince)
+}
+
 func (c *comparison) turnPage(ctx context.Context, d *disk) {
 	listed := <-d.coming
 	d.page, d.silence = listed.shards, listed.err
 	if foreign := slices.IndexFunc(d.page, func(s store.Shard) bool { return s.Name.Namespace != c.group }); foreign >= 0 {
 		d.page = d.page[:foreign]
 	}
-	d.ended = len(d.page) < shardsPerPage
+	d.ended = len(d.page) < c.pageShards()
 	if !d.ended {
 		next := d.page[len(d.page)-1].Name
 		next.Serial++

@@ -12,7 +12,6 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/pulse"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/metadata/host"
-	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
 	"github.com/tidewater-imaging/varve/internal/storage/store"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -73,7 +72,7 @@ func (r *check) advance(ctx context.Context, c Config, group uint64) (over bool,
 	inventories := answer.Inventories.GetStores()
 	if r.stores == nil {
 		r.stores = map[uint32]*pb.Inventory{}
-		if c.Maps.Map().ClusterLevel() >= level.Three {
+		if c.Maps.Map().StoresList() {
 			r.listedSince = time.Now().Add(-min(sharedListingAge, c.InventoryEvery/8))
 		}
 		for _, inventory := range inventories {

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/leases"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
@@ -18,6 +19,8 @@ import (
 const (
 	// A page is a millisecond or two of a leader's time, and less of any store's.
 	PacksPerInventoryPage = 256
+	// An operator waits for a list of what a node holds, so from level 3 on that may have longer pages.
+	MaxHeldPerPage = 2048
 	// Reading a pack by its ID costs as much as scanning this many.
 	packsPerLookup = 8
 
@@ -64,7 +67,7 @@ func TakeInventory(rows *tables.Reader, q *pb.TakeInventory) *pb.Inventories {
 		from = []byte{cheaperWay(rows, asked)}
 	}
 	if from[0] == byLayouts {
-		page.Next = pageByLayouts(rows, from[1:], asked, list)
+		page.Next = pageByLayouts(rows, from[1:], PacksPerInventoryPage, asked, list)
 	} else {
 		page.Next = pageByTable(rows, from[1:], list)
 	}
@@ -82,7 +85,11 @@ func ListHeld(rows *tables.Reader, q *pb.ListHeld) *pb.Held {
 	}
 	from, pastPacks := bytes.CutPrefix(q.GetFrom(), []byte{amongPreviousCopies})
 	if !pastPacks {
-		next := pageByLayouts(rows, from, held, func(pack *blockpb.Pack) {
+		limit := PacksPerInventoryPage
+		if q.GetLimit() > PacksPerInventoryPage && schema.ReadHeader(rows).Level >= level.Three {
+			limit = int(min(q.Limit, MaxHeldPerPage))
+		}
+		next := pageByLayouts(rows, from, limit, held, func(pack *blockpb.Pack) {
 			page.Packs = append(page.Packs, WithoutBlocks(pack))
 		})
 		page.Next, from = bytes.TrimPrefix(next, []byte{byLayouts}), nil
@@ -160,7 +167,7 @@ func pageByTable(rows *tables.Reader, from []byte, visit func(*blockpb.Pack)) (n
 
 // pageByLayouts merges the layouts' packs. Repair moves packs between layouts, so a check that took one layout after
 // another could miss some. A pack's lane and ID never change.
-func pageByLayouts(rows *tables.Reader, from []byte, asked func(*blockpb.Shard) bool, visit func(*blockpb.Pack)) (next []byte) {
+func pageByLayouts(rows *tables.Reader, from []byte, limit int, asked func(*blockpb.Shard) bool, visit func(*blockpb.Pack)) (next []byte) {
 	var first [][]byte
 	for l := range layouts(rows, nil) {
 		if !l.names(asked) {
@@ -169,14 +176,14 @@ func pageByLayouts(rows *tables.Reader, from []byte, asked func(*blockpb.Shard) 
 		for key := range l.members(rows, slices.Concat(l.prefix[1:], from)) {
 			place := key[len(l.prefix)-1:]
 			at, _ := slices.BinarySearchFunc(first, place, bytes.Compare)
-			if at > PacksPerInventoryPage {
+			if at > limit {
 				break
 			}
-			first = slices.Insert(first[:min(len(first), PacksPerInventoryPage)], at, bytes.Clone(place))
+			first = slices.Insert(first[:min(len(first), limit)], at, bytes.Clone(place))
 		}
 	}
-	if len(first) > PacksPerInventoryPage {
-		first, next = first[:PacksPerInventoryPage], schema.TextKey(byLayouts, first[PacksPerInventoryPage])
+	if len(first) > limit {
+		first, next = first[:limit], schema.TextKey(byLayouts, first[limit])
 	}
 	for i, place := range first {
 		if i > 0 && rows.Overdue() {
