@@ -33,6 +33,8 @@ type Status struct {
 	FreeBytes   uint64         `json:"free_bytes"`
 	Repair      RepairProgress `json:"repair"`
 	Backlog     Backlog        `json:"backlog"`
+	// ReadForCommits is, by namespace, how many bytes the stores have read so far for large commits that wait for that.
+	ReadForCommits map[string]uint64 `json:"read_for_commits,omitempty"`
 	// Mirrors are those that follow a source.
 	Mirrors []MirrorLag `json:"mirrors"`
 	// Balance is all zeros until the upgrade to level 3 is finished.
@@ -193,7 +195,8 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 		OpenTransactions: convertAll(out.OpenTransactions, func(o *varvepb.OpenTransactions) OpenTransactions {
 			return OpenTransactions{o.Namespace, o.AccessKey, int(o.Count), o.StagedBytes}
 		}),
-		Mirrors: convertAll(out.Mirrors, func(m *varvepb.MirrorLag) MirrorLag { return MirrorLag{m.Name, m.Seconds} }),
+		ReadForCommits: out.ReadForCommits,
+		Mirrors:        convertAll(out.Mirrors, func(m *varvepb.MirrorLag) MirrorLag { return MirrorLag{m.Name, m.Seconds} }),
 		Homes: convertAll(out.Homes, func(h *varvepb.Home) Home {
 			return Home{orEmpty(h.Nodes), orEmpty(h.Gateways), int(h.Namespaces), h.Hot, h.Cells}
 		}),

@@ -21,6 +21,8 @@ The room is simply left out of the `free_bytes` that the store reports, so place
 
 Clients could fill 0.87 to 0.90 of 16 stores in four zones, and 0.71 to 0.74 of 15 in three, where a shard must stay in its zone. Those are `TestACellThatClientsHaveFilledCanRebuildAnyOfItsMachines`, on a map alone.
 
+With 16 real stores of 160 MiB that were filled until all were refused, every pack was whole 11 s after one was killed.
+
 ## What it meets
 
 | with | what happens |

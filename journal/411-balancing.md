@@ -26,6 +26,8 @@ These are of `balance_test.go`, with 6+3 on a map alone, and are the ranges of f
 
 So growth makes about five times the layouts, which is half of what a zone's repair makes. One layout of 20 is six points of a store there, so some must be split to get within five.
 
+With 16 real stores that were 70% full, a zone was away until the others had reached 92%. A minute or so after its return the zones were at 68 to 70%, and writes went on until 9% was free, where it had been 29%.
+
 ## What failed
 
 The first version oscillated on whole nodes with disks of 24 MiB: 465 pages in 30 s without an end, where about 37 moves were due. Two delays were to blame, and they were mended together.

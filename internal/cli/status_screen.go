@@ -60,6 +60,9 @@ func drawStatus(status client.Status, width int) string {
 	}
 	s.line("upkeep", "%s", describeBacklog(status.Backlog))
 	s.line("backup", "%s", describeBackup(status))
+	if read := status.ReadForCommits; len(read) > 0 {
+		s.line("reading", "for large commits, so far: %s", listed(slices.Sorted(maps.Keys(read)), func(name string) string { return name + " " + formatBytes(read[name]) }))
+	}
 	if len(status.Mirrors) > 0 {
 		slowestFirst := slices.SortedStableFunc(slices.Values(status.Mirrors), func(a, b client.MirrorLag) int { return cmp.Compare(b.Seconds, a.Seconds) })
 		s.line("mirrors", "%s", listed(slowestFirst, func(m client.MirrorLag) string { return m.Name + " " + roughly(m.Seconds) + " behind" }))

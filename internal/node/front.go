@@ -61,20 +61,21 @@ type front struct {
 
 // running is what a member serves with.
 type running struct {
-	manager     *replicas.Manager // nil without the meta role
-	server      *host.Server      // likewise
-	member      *membership.Member
-	parts       membership.Parts
-	upkeep      *collect.Upkeep
-	witness     *rollback.Witness
-	repair      *repair.Repair
-	salvage     *salvage.Salvage
-	keeper      *backup.Keeper // nil without the store role
-	disks       []*watchedFS
-	times       *stages.Times
-	monitor     *limp.Monitor
-	guard       *access.Guard
-	connections *connections
+	manager        *replicas.Manager // nil without the meta role
+	server         *host.Server      // likewise
+	member         *membership.Member
+	parts          membership.Parts
+	upkeep         *collect.Upkeep
+	witness        *rollback.Witness
+	repair         *repair.Repair
+	readForCommits func() map[uint64]uint64 // nil without the meta role
+	salvage        *salvage.Salvage
+	keeper         *backup.Keeper // nil without the store role
+	disks          []*watchedFS
+	times          *stages.Times
+	monitor        *limp.Monitor
+	guard          *access.Guard
+	connections    *connections
 	// The doors are nil without the gateway role.
 	api, s3, console http.Handler
 	gateway          *gateway.Gateway

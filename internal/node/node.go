@@ -240,6 +240,7 @@ func (n *node) live(ctx context.Context, front *front) error {
 	if n.server != nil {
 		confirming := confirm.Start(parts.Net, parts.Maps, parts.Meta, n.server)
 		n.onClose(func() error { confirming.Close(); return nil })
+		running.readForCommits = confirming.ReadBytes
 	}
 	running.disks, running.times = []*watchedFS{n.storeFS, n.metaFS, n.ownFS}, &n.times
 	running.guard = n.startGuard(parts, fleet)

@@ -75,6 +75,9 @@ func (p *reporter) report() *fleetpb.Report {
 		WritesPerSecond:         map[uint32]float64{},
 	}
 	p.addGrowth(report)
+	if read := p.running.readForCommits; read != nil {
+		report.ReadForCommits = read()
+	}
 	backups := p.running.backupFigures()
 	report.BackupLagSeconds, report.BackupsBehind, report.WithoutBackup = uint64(backups.Lag.Seconds()), backups.Behind, uint32(backups.Without)
 	for reason, count := range now.refusals {

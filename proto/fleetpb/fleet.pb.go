@@ -324,10 +324,12 @@ type Report struct {
 	// Groups whose replica there differs from another, with no majority for either.
 	Disputed []uint64 `protobuf:"fixed64,5,rep,packed,name=disputed,proto3" json:"disputed,omitempty"`
 	// These are of the namespaces that it leads.
-	RepairNeeds             uint64  `protobuf:"varint,6,opt,name=repair_needs,json=repairNeeds,proto3" json:"repair_needs,omitempty"`
-	RepairedShardsPerSecond float64 `protobuf:"fixed64,7,opt,name=repaired_shards_per_second,json=repairedShardsPerSecond,proto3" json:"repaired_shards_per_second,omitempty"`
-	RepairedBytesPerSecond  float64 `protobuf:"fixed64,8,opt,name=repaired_bytes_per_second,json=repairedBytesPerSecond,proto3" json:"repaired_bytes_per_second,omitempty"`
-	OverdueSeconds          uint64  `protobuf:"varint,9,opt,name=overdue_seconds,json=overdueSeconds,proto3" json:"overdue_seconds,omitempty"`
+	RepairNeeds uint64 `protobuf:"varint,6,opt,name=repair_needs,json=repairNeeds,proto3" json:"repair_needs,omitempty"`
+	// By namespace: how much the stores have read so far for commits that wait for that.
+	ReadForCommits          map[uint64]uint64 `protobuf:"bytes,145,rep,name=read_for_commits,json=readForCommits,proto3" json:"read_for_commits,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	RepairedShardsPerSecond float64           `protobuf:"fixed64,7,opt,name=repaired_shards_per_second,json=repairedShardsPerSecond,proto3" json:"repaired_shards_per_second,omitempty"`
+	RepairedBytesPerSecond  float64           `protobuf:"fixed64,8,opt,name=repaired_bytes_per_second,json=repairedBytesPerSecond,proto3" json:"repaired_bytes_per_second,omitempty"`
+	OverdueSeconds          uint64            `protobuf:"varint,9,opt,name=overdue_seconds,json=overdueSeconds,proto3" json:"overdue_seconds,omitempty"`
 	// By namespace, and by reason.
 	RequestsPerSecond map[uint64]uint32  `protobuf:"bytes,10,rep,name=requests_per_second,json=requestsPerSecond,proto3" json:"requests_per_second,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	RefusalsPerSecond map[string]float64 `protobuf:"bytes,11,rep,name=refusals_per_second,json=refusalsPerSecond,proto3" json:"refusals_per_second,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
@@ -433,6 +435,13 @@ func (x *Report) GetRepairNeeds() uint64 {
 		return x.RepairNeeds
 	}
 	return 0
+}
+
+func (x *Report) GetReadForCommits() map[uint64]uint64 {
+	if x != nil {
+		return x.ReadForCommits
+	}
+	return nil
 }
 
 func (x *Report) GetRepairedShardsPerSecond() float64 {
@@ -1354,8 +1363,7 @@ const file_fleetpb_fleet_proto_rawDesc = "" +
 	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\x12)\n" +
 	"\x05below\x18\x04 \x03(\v2\x13.varve.fleet.BranchR\x05below\"8\n" +
 	"\aReports\x12-\n" +
-	"\areports\x18\x01 \x03(\v2\x13.varve.fleet.ReportR\areports\"\xb2\n" +
-	"\n" +
+	"\areports\x18\x01 \x03(\v2\x13.varve.fleet.ReportR\areports\"\xc9\v\n" +
 	"\x06Report\x12\x13\n" +
 	"\x04node\x18\xe6\x01 \x01(\rR\x04node\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12!\n" +
@@ -1364,7 +1372,8 @@ const file_fleetpb_fleet_proto_rawDesc = "" +
 	"metaFailed\x12\x1b\n" +
 	"\tmeta_full\x18\x04 \x01(\bR\bmetaFull\x12\x1a\n" +
 	"\bdisputed\x18\x05 \x03(\x06R\bdisputed\x12!\n" +
-	"\frepair_needs\x18\x06 \x01(\x04R\vrepairNeeds\x12;\n" +
+	"\frepair_needs\x18\x06 \x01(\x04R\vrepairNeeds\x12R\n" +
+	"\x10read_for_commits\x18\x91\x01 \x03(\v2'.varve.fleet.Report.ReadForCommitsEntryR\x0ereadForCommits\x12;\n" +
 	"\x1arepaired_shards_per_second\x18\a \x01(\x01R\x17repairedShardsPerSecond\x129\n" +
 	"\x19repaired_bytes_per_second\x18\b \x01(\x01R\x16repairedBytesPerSecond\x12'\n" +
 	"\x0foverdue_seconds\x18\t \x01(\x04R\x0eoverdueSeconds\x12Z\n" +
@@ -1383,7 +1392,10 @@ const file_fleetpb_fleet_proto_rawDesc = "" +
 	"\x10lacking_notaries\x18\xdd\x01 \x03(\x06R\x0flackingNotaries\x127\n" +
 	"\fmeta_filling\x18x \x01(\v2\x14.varve.fleet.FillingR\vmetaFilling\x129\n" +
 	"\rstore_filling\x18y \x01(\v2\x14.varve.fleet.FillingR\fstoreFilling\x12.\n" +
-	"\agrowing\x18z \x03(\v2\x14.varve.fleet.GrowingR\agrowing\x1aD\n" +
+	"\agrowing\x18z \x03(\v2\x14.varve.fleet.GrowingR\agrowing\x1aA\n" +
+	"\x13ReadForCommitsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aD\n" +
 	"\x16RequestsPerSecondEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1aD\n" +
@@ -1472,7 +1484,7 @@ func file_fleetpb_fleet_proto_rawDescGZIP() []byte {
 	return file_fleetpb_fleet_proto_rawDescData
 }
 
-var file_fleetpb_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_fleetpb_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_fleetpb_fleet_proto_goTypes = []any{
 	(*Replicas)(nil),            // 0: varve.fleet.Replicas
 	(*Replica)(nil),             // 1: varve.fleet.Replica
@@ -1489,33 +1501,35 @@ var file_fleetpb_fleet_proto_goTypes = []any{
 	(*LevelSurvey)(nil),         // 12: varve.fleet.LevelSurvey
 	(*ReplicaLevel)(nil),        // 13: varve.fleet.ReplicaLevel
 	(*Reach)(nil),               // 14: varve.fleet.Reach
-	nil,                         // 15: varve.fleet.Report.RequestsPerSecondEntry
-	nil,                         // 16: varve.fleet.Report.RefusalsPerSecondEntry
-	nil,                         // 17: varve.fleet.Report.WritesPerSecondEntry
-	nil,                         // 18: varve.fleet.LevelSurvey.BackupBasesEntry
-	(*clusterpb.BackupEnd)(nil), // 19: varve.cluster.BackupEnd
-	(*clusterpb.Delta)(nil),     // 20: varve.cluster.Delta
+	nil,                         // 15: varve.fleet.Report.ReadForCommitsEntry
+	nil,                         // 16: varve.fleet.Report.RequestsPerSecondEntry
+	nil,                         // 17: varve.fleet.Report.RefusalsPerSecondEntry
+	nil,                         // 18: varve.fleet.Report.WritesPerSecondEntry
+	nil,                         // 19: varve.fleet.LevelSurvey.BackupBasesEntry
+	(*clusterpb.BackupEnd)(nil), // 20: varve.cluster.BackupEnd
+	(*clusterpb.Delta)(nil),     // 21: varve.cluster.Delta
 }
 var file_fleetpb_fleet_proto_depIdxs = []int32{
 	1,  // 0: varve.fleet.Replicas.replicas:type_name -> varve.fleet.Replica
 	2,  // 1: varve.fleet.Branch.below:type_name -> varve.fleet.Branch
 	4,  // 2: varve.fleet.Reports.reports:type_name -> varve.fleet.Report
-	15, // 3: varve.fleet.Report.requests_per_second:type_name -> varve.fleet.Report.RequestsPerSecondEntry
-	16, // 4: varve.fleet.Report.refusals_per_second:type_name -> varve.fleet.Report.RefusalsPerSecondEntry
-	17, // 5: varve.fleet.Report.writes_per_second:type_name -> varve.fleet.Report.WritesPerSecondEntry
-	1,  // 6: varve.fleet.Report.leading:type_name -> varve.fleet.Replica
-	5,  // 7: varve.fleet.Report.meta_filling:type_name -> varve.fleet.Filling
-	5,  // 8: varve.fleet.Report.store_filling:type_name -> varve.fleet.Filling
-	6,  // 9: varve.fleet.Report.growing:type_name -> varve.fleet.Growing
-	19, // 10: varve.fleet.Survey.backup:type_name -> varve.cluster.BackupEnd
-	20, // 11: varve.fleet.Remains.delta:type_name -> varve.cluster.Delta
-	13, // 12: varve.fleet.LevelSurvey.replicas:type_name -> varve.fleet.ReplicaLevel
-	18, // 13: varve.fleet.LevelSurvey.backup_bases:type_name -> varve.fleet.LevelSurvey.BackupBasesEntry
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	15, // 3: varve.fleet.Report.read_for_commits:type_name -> varve.fleet.Report.ReadForCommitsEntry
+	16, // 4: varve.fleet.Report.requests_per_second:type_name -> varve.fleet.Report.RequestsPerSecondEntry
+	17, // 5: varve.fleet.Report.refusals_per_second:type_name -> varve.fleet.Report.RefusalsPerSecondEntry
+	18, // 6: varve.fleet.Report.writes_per_second:type_name -> varve.fleet.Report.WritesPerSecondEntry
+	1,  // 7: varve.fleet.Report.leading:type_name -> varve.fleet.Replica
+	5,  // 8: varve.fleet.Report.meta_filling:type_name -> varve.fleet.Filling
+	5,  // 9: varve.fleet.Report.store_filling:type_name -> varve.fleet.Filling
+	6,  // 10: varve.fleet.Report.growing:type_name -> varve.fleet.Growing
+	20, // 11: varve.fleet.Survey.backup:type_name -> varve.cluster.BackupEnd
+	21, // 12: varve.fleet.Remains.delta:type_name -> varve.cluster.Delta
+	13, // 13: varve.fleet.LevelSurvey.replicas:type_name -> varve.fleet.ReplicaLevel
+	19, // 14: varve.fleet.LevelSurvey.backup_bases:type_name -> varve.fleet.LevelSurvey.BackupBasesEntry
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_fleetpb_fleet_proto_init() }
@@ -1530,7 +1544,7 @@ func file_fleetpb_fleet_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fleetpb_fleet_proto_rawDesc), len(file_fleetpb_fleet_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -497,7 +497,9 @@ type Lacks struct {
 	// With `sound`, none or a Span for each name, as two numbers: a range that the store reads, and checks against its sums, before it answers.
 	Spans []uint32 `protobuf:"varint,66,rep,packed,name=spans,proto3" json:"spans,omitempty"`
 	// From level 3, and not with `sound`. As in List, unless a crash has put the shard in doubt.
-	Listed        *ListingAge `protobuf:"bytes,145,opt,name=listed,proto3" json:"listed,omitempty"`
+	Listed *ListingAge `protobuf:"bytes,145,opt,name=listed,proto3" json:"listed,omitempty"`
+	// From level 3, with `sound`.
+	Reading       *LongReading `protobuf:"bytes,146,opt,name=reading,proto3" json:"reading,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -567,6 +569,75 @@ func (x *Lacks) GetListed() *ListingAge {
 	return nil
 }
 
+func (x *Lacks) GetReading() *LongReading {
+	if x != nil {
+		return x.Reading
+	}
+	return nil
+}
+
+// LongReading names a waiting commit's question in its log. A shard that has been read whole for it is not read again.
+type LongReading struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Lease      uint64                 `protobuf:"varint,1,opt,name=lease,proto3" json:"lease,omitempty"`
+	AskedIndex uint64                 `protobuf:"varint,2,opt,name=asked_index,json=askedIndex,proto3" json:"asked_index,omitempty"`
+	// It is large, so a store that takes writes rests before it answers.
+	Paced         bool `protobuf:"varint,3,opt,name=paced,proto3" json:"paced,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LongReading) Reset() {
+	*x = LongReading{}
+	mi := &file_storepb_store_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LongReading) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LongReading) ProtoMessage() {}
+
+func (x *LongReading) ProtoReflect() protoreflect.Message {
+	mi := &file_storepb_store_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LongReading.ProtoReflect.Descriptor instead.
+func (*LongReading) Descriptor() ([]byte, []int) {
+	return file_storepb_store_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *LongReading) GetLease() uint64 {
+	if x != nil {
+		return x.Lease
+	}
+	return 0
+}
+
+func (x *LongReading) GetAskedIndex() uint64 {
+	if x != nil {
+		return x.AskedIndex
+	}
+	return 0
+}
+
+func (x *LongReading) GetPaced() bool {
+	if x != nil {
+		return x.Paced
+	}
+	return false
+}
+
 type Span struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Offset        uint32                 `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"`
@@ -577,7 +648,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_storepb_store_proto_msgTypes[8]
+	mi := &file_storepb_store_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -589,7 +660,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_storepb_store_proto_msgTypes[8]
+	mi := &file_storepb_store_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -602,7 +673,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_storepb_store_proto_rawDescGZIP(), []int{8}
+	return file_storepb_store_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Span) GetOffset() uint32 {
@@ -632,7 +703,7 @@ type Lacking struct {
 
 func (x *Lacking) Reset() {
 	*x = Lacking{}
-	mi := &file_storepb_store_proto_msgTypes[9]
+	mi := &file_storepb_store_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -644,7 +715,7 @@ func (x *Lacking) String() string {
 func (*Lacking) ProtoMessage() {}
 
 func (x *Lacking) ProtoReflect() protoreflect.Message {
-	mi := &file_storepb_store_proto_msgTypes[9]
+	mi := &file_storepb_store_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -657,7 +728,7 @@ func (x *Lacking) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lacking.ProtoReflect.Descriptor instead.
 func (*Lacking) Descriptor() ([]byte, []int) {
-	return file_storepb_store_proto_rawDescGZIP(), []int{9}
+	return file_storepb_store_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Lacking) GetFormat() uint32 {
@@ -693,7 +764,7 @@ type GetMany struct {
 
 func (x *GetMany) Reset() {
 	*x = GetMany{}
-	mi := &file_storepb_store_proto_msgTypes[10]
+	mi := &file_storepb_store_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -705,7 +776,7 @@ func (x *GetMany) String() string {
 func (*GetMany) ProtoMessage() {}
 
 func (x *GetMany) ProtoReflect() protoreflect.Message {
-	mi := &file_storepb_store_proto_msgTypes[10]
+	mi := &file_storepb_store_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -718,7 +789,7 @@ func (x *GetMany) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMany.ProtoReflect.Descriptor instead.
 func (*GetMany) Descriptor() ([]byte, []int) {
-	return file_storepb_store_proto_rawDescGZIP(), []int{10}
+	return file_storepb_store_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetMany) GetFormat() uint32 {
@@ -747,7 +818,7 @@ type ManyPieces struct {
 
 func (x *ManyPieces) Reset() {
 	*x = ManyPieces{}
-	mi := &file_storepb_store_proto_msgTypes[11]
+	mi := &file_storepb_store_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -759,7 +830,7 @@ func (x *ManyPieces) String() string {
 func (*ManyPieces) ProtoMessage() {}
 
 func (x *ManyPieces) ProtoReflect() protoreflect.Message {
-	mi := &file_storepb_store_proto_msgTypes[11]
+	mi := &file_storepb_store_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -772,7 +843,7 @@ func (x *ManyPieces) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ManyPieces.ProtoReflect.Descriptor instead.
 func (*ManyPieces) Descriptor() ([]byte, []int) {
-	return file_storepb_store_proto_rawDescGZIP(), []int{11}
+	return file_storepb_store_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ManyPieces) GetFormat() uint32 {
@@ -800,7 +871,7 @@ type Listing_Shard struct {
 
 func (x *Listing_Shard) Reset() {
 	*x = Listing_Shard{}
-	mi := &file_storepb_store_proto_msgTypes[12]
+	mi := &file_storepb_store_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -812,7 +883,7 @@ func (x *Listing_Shard) String() string {
 func (*Listing_Shard) ProtoMessage() {}
 
 func (x *Listing_Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_storepb_store_proto_msgTypes[12]
+	mi := &file_storepb_store_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -890,13 +961,19 @@ const file_storepb_store_proto_rawDesc = "" +
 	"\x05Shard\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\rR\x04size\x12\x18\n" +
-	"\atrashed\x18\x03 \x01(\bR\atrashed\"\x93\x01\n" +
+	"\atrashed\x18\x03 \x01(\bR\atrashed\"\xc8\x01\n" +
 	"\x05Lacks\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05names\x18\x02 \x01(\fR\x05names\x12\x14\n" +
 	"\x05sound\x18A \x01(\bR\x05sound\x12\x14\n" +
 	"\x05spans\x18B \x03(\rR\x05spans\x120\n" +
-	"\x06listed\x18\x91\x01 \x01(\v2\x17.varve.store.ListingAgeR\x06listed\"6\n" +
+	"\x06listed\x18\x91\x01 \x01(\v2\x17.varve.store.ListingAgeR\x06listed\x123\n" +
+	"\areading\x18\x92\x01 \x01(\v2\x18.varve.store.LongReadingR\areading\"Z\n" +
+	"\vLongReading\x12\x14\n" +
+	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\x1f\n" +
+	"\vasked_index\x18\x02 \x01(\x04R\n" +
+	"askedIndex\x12\x14\n" +
+	"\x05paced\x18\x03 \x01(\bR\x05paced\"6\n" +
 	"\x04Span\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\rR\x06offset\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\rR\x06length\"U\n" +
@@ -924,7 +1001,7 @@ func file_storepb_store_proto_rawDescGZIP() []byte {
 	return file_storepb_store_proto_rawDescData
 }
 
-var file_storepb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_storepb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_storepb_store_proto_goTypes = []any{
 	(*Put)(nil),           // 0: varve.store.Put
 	(*Receipt)(nil),       // 1: varve.store.Receipt
@@ -934,23 +1011,25 @@ var file_storepb_store_proto_goTypes = []any{
 	(*ListingAge)(nil),    // 5: varve.store.ListingAge
 	(*Listing)(nil),       // 6: varve.store.Listing
 	(*Lacks)(nil),         // 7: varve.store.Lacks
-	(*Span)(nil),          // 8: varve.store.Span
-	(*Lacking)(nil),       // 9: varve.store.Lacking
-	(*GetMany)(nil),       // 10: varve.store.GetMany
-	(*ManyPieces)(nil),    // 11: varve.store.ManyPieces
-	(*Listing_Shard)(nil), // 12: varve.store.Listing.Shard
+	(*LongReading)(nil),   // 8: varve.store.LongReading
+	(*Span)(nil),          // 9: varve.store.Span
+	(*Lacking)(nil),       // 10: varve.store.Lacking
+	(*GetMany)(nil),       // 11: varve.store.GetMany
+	(*ManyPieces)(nil),    // 12: varve.store.ManyPieces
+	(*Listing_Shard)(nil), // 13: varve.store.Listing.Shard
 }
 var file_storepb_store_proto_depIdxs = []int32{
 	5,  // 0: varve.store.List.listed:type_name -> varve.store.ListingAge
-	12, // 1: varve.store.Listing.shards:type_name -> varve.store.Listing.Shard
+	13, // 1: varve.store.Listing.shards:type_name -> varve.store.Listing.Shard
 	5,  // 2: varve.store.Lacks.listed:type_name -> varve.store.ListingAge
-	2,  // 3: varve.store.GetMany.gets:type_name -> varve.store.Get
-	3,  // 4: varve.store.ManyPieces.pieces:type_name -> varve.store.Pieces
-	5,  // [5:5] is the sub-list for method output_type
-	5,  // [5:5] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	8,  // 3: varve.store.Lacks.reading:type_name -> varve.store.LongReading
+	2,  // 4: varve.store.GetMany.gets:type_name -> varve.store.Get
+	3,  // 5: varve.store.ManyPieces.pieces:type_name -> varve.store.Pieces
+	6,  // [6:6] is the sub-list for method output_type
+	6,  // [6:6] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_storepb_store_proto_init() }
@@ -964,7 +1043,7 @@ func file_storepb_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_storepb_store_proto_rawDesc), len(file_storepb_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -2419,6 +2419,8 @@ type StatusResponse struct {
 	OpenTransactions []*OpenTransactions `protobuf:"bytes,120,rep,name=open_transactions,json=openTransactions,proto3" json:"open_transactions,omitempty"`
 	// It is left out until the upgrade to level 3 is finished.
 	Balance *Balance `protobuf:"bytes,145,opt,name=balance,proto3" json:"balance,omitempty"`
+	// By namespace: how many bytes the stores have read so far for large moves, copies and other commits that wait for that.
+	ReadForCommits map[string]uint64 `protobuf:"bytes,146,rep,name=read_for_commits,json=readForCommits,proto3" json:"read_for_commits,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The meta node and the stores that will be full first at the present rate. Each is unset if it does not grow.
 	MetaForecast  *Forecast `protobuf:"bytes,121,opt,name=meta_forecast,json=metaForecast,proto3" json:"meta_forecast,omitempty"`
 	StoreForecast *Forecast `protobuf:"bytes,122,opt,name=store_forecast,json=storeForecast,proto3" json:"store_forecast,omitempty"`
@@ -2671,6 +2673,13 @@ func (x *StatusResponse) GetOpenTransactions() []*OpenTransactions {
 func (x *StatusResponse) GetBalance() *Balance {
 	if x != nil {
 		return x.Balance
+	}
+	return nil
+}
+
+func (x *StatusResponse) GetReadForCommits() map[string]uint64 {
+	if x != nil {
+		return x.ReadForCommits
 	}
 	return nil
 }
@@ -12423,7 +12432,7 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\x18ListPublicationsResponse\x129\n" +
 	"\fpublications\x18\x01 \x03(\v2\x15.varve.v1.PublicationR\fpublications\x12+\n" +
 	"\x11public_namespaces\x18\x02 \x03(\tR\x10publicNamespaces\"\x0f\n" +
-	"\rStatusRequest\"\xcc\f\n" +
+	"\rStatusRequest\"\xe8\r\n" +
 	"\x0eStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x16\n" +
@@ -12465,7 +12474,8 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"writeP99Ms\x12.\n" +
 	"\amirrors\x18\xc3\x01 \x03(\v2\x13.varve.v1.MirrorLagR\amirrors\x12G\n" +
 	"\x11open_transactions\x18x \x03(\v2\x1a.varve.v1.OpenTransactionsR\x10openTransactions\x12,\n" +
-	"\abalance\x18\x91\x01 \x01(\v2\x11.varve.v1.BalanceR\abalance\x127\n" +
+	"\abalance\x18\x91\x01 \x01(\v2\x11.varve.v1.BalanceR\abalance\x12W\n" +
+	"\x10read_for_commits\x18\x92\x01 \x03(\v2,.varve.v1.StatusResponse.ReadForCommitsEntryR\x0ereadForCommits\x127\n" +
 	"\rmeta_forecast\x18y \x01(\v2\x12.varve.v1.ForecastR\fmetaForecast\x129\n" +
 	"\x0estore_forecast\x18z \x01(\v2\x12.varve.v1.ForecastR\rstoreForecast\x12*\n" +
 	"\agrowing\x18{ \x03(\v2\x10.varve.v1.GrowthR\agrowing\x1a9\n" +
@@ -12474,7 +12484,10 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1aD\n" +
 	"\x16RefusalsPerSecondEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"i\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\x1aA\n" +
+	"\x13ReadForCommitsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"i\n" +
 	"\aBalance\x12\x1d\n" +
 	"\n" +
 	"least_full\x18\x01 \x01(\x01R\tleastFull\x12\x1b\n" +
@@ -13362,7 +13375,7 @@ func file_varvepb_varve_proto_rawDescGZIP() []byte {
 }
 
 var file_varvepb_varve_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_varvepb_varve_proto_msgTypes = make([]protoimpl.MessageInfo, 164)
+var file_varvepb_varve_proto_msgTypes = make([]protoimpl.MessageInfo, 165)
 var file_varvepb_varve_proto_goTypes = []any{
 	(Right)(0),                        // 0: varve.v1.Right
 	(EndedBranch_Role)(0),             // 1: varve.v1.EndedBranch.Role
@@ -13527,10 +13540,11 @@ var file_varvepb_varve_proto_goTypes = []any{
 	(*NodeBuild)(nil),                 // 160: varve.v1.NodeBuild
 	nil,                               // 161: varve.v1.StatusResponse.BuildsEntry
 	nil,                               // 162: varve.v1.StatusResponse.RefusalsPerSecondEntry
-	nil,                               // 163: varve.v1.Put.MetadataEntry
-	nil,                               // 164: varve.v1.Put.S3HeadersEntry
-	nil,                               // 165: varve.v1.File.MetadataEntry
-	nil,                               // 166: varve.v1.File.S3HeadersEntry
+	nil,                               // 163: varve.v1.StatusResponse.ReadForCommitsEntry
+	nil,                               // 164: varve.v1.Put.MetadataEntry
+	nil,                               // 165: varve.v1.Put.S3HeadersEntry
+	nil,                               // 166: varve.v1.File.MetadataEntry
+	nil,                               // 167: varve.v1.File.S3HeadersEntry
 }
 var file_varvepb_varve_proto_depIdxs = []int32{
 	4,   // 0: varve.v1.Failure.error:type_name -> varve.v1.Error
@@ -13559,223 +13573,224 @@ var file_varvepb_varve_proto_depIdxs = []int32{
 	38,  // 23: varve.v1.StatusResponse.mirrors:type_name -> varve.v1.MirrorLag
 	44,  // 24: varve.v1.StatusResponse.open_transactions:type_name -> varve.v1.OpenTransactions
 	37,  // 25: varve.v1.StatusResponse.balance:type_name -> varve.v1.Balance
-	45,  // 26: varve.v1.StatusResponse.meta_forecast:type_name -> varve.v1.Forecast
-	45,  // 27: varve.v1.StatusResponse.store_forecast:type_name -> varve.v1.Forecast
-	46,  // 28: varve.v1.StatusResponse.growing:type_name -> varve.v1.Growth
-	49,  // 29: varve.v1.ListNodesResponse.nodes:type_name -> varve.v1.Node
-	56,  // 30: varve.v1.RemoveNodeRequest.nodes:type_name -> varve.v1.NodeToRemove
-	58,  // 31: varve.v1.RecoverNamespaceResponse.recovery:type_name -> varve.v1.Recovery
-	67,  // 32: varve.v1.Settings.copies:type_name -> varve.v1.Scheme
-	67,  // 33: varve.v1.Settings.stripe:type_name -> varve.v1.Scheme
-	68,  // 34: varve.v1.Namespace.settings:type_name -> varve.v1.Settings
-	58,  // 35: varve.v1.Namespace.recoveries:type_name -> varve.v1.Recovery
-	141, // 36: varve.v1.Namespace.mirror:type_name -> varve.v1.Mirror
-	68,  // 37: varve.v1.CreateNamespaceRequest.settings:type_name -> varve.v1.Settings
-	69,  // 38: varve.v1.ListNamespacesResponse.namespaces:type_name -> varve.v1.Namespace
-	68,  // 39: varve.v1.UpdateNamespaceRequest.settings:type_name -> varve.v1.Settings
-	6,   // 40: varve.v1.UpdateNamespaceRequest.request_id:type_name -> varve.v1.RequestId
-	68,  // 41: varve.v1.UpdateNamespaceRequest.if_retention:type_name -> varve.v1.Settings
-	79,  // 42: varve.v1.Change.put:type_name -> varve.v1.Put
-	80,  // 43: varve.v1.Change.delete:type_name -> varve.v1.Delete
-	81,  // 44: varve.v1.Change.copy:type_name -> varve.v1.Copy
-	82,  // 45: varve.v1.Change.restore:type_name -> varve.v1.Restore
-	78,  // 46: varve.v1.Change.if_seen:type_name -> varve.v1.Seen
-	163, // 47: varve.v1.Put.metadata:type_name -> varve.v1.Put.MetadataEntry
-	164, // 48: varve.v1.Put.s3_headers:type_name -> varve.v1.Put.S3HeadersEntry
-	6,   // 49: varve.v1.CommitOptions.request_id:type_name -> varve.v1.RequestId
-	77,  // 50: varve.v1.CommitRequest.changes:type_name -> varve.v1.Change
-	83,  // 51: varve.v1.CommitRequest.options:type_name -> varve.v1.CommitOptions
-	77,  // 52: varve.v1.PublishPart.change:type_name -> varve.v1.Change
-	83,  // 53: varve.v1.PublishPart.commit:type_name -> varve.v1.CommitOptions
-	90,  // 54: varve.v1.PublishPart.known:type_name -> varve.v1.Block
-	6,   // 55: varve.v1.SettleRequest.request_id:type_name -> varve.v1.RequestId
-	89,  // 56: varve.v1.StatResponse.file:type_name -> varve.v1.File
-	90,  // 57: varve.v1.StatResponse.blocks:type_name -> varve.v1.Block
-	165, // 58: varve.v1.File.metadata:type_name -> varve.v1.File.MetadataEntry
-	90,  // 59: varve.v1.File.blocks:type_name -> varve.v1.Block
-	166, // 60: varve.v1.File.s3_headers:type_name -> varve.v1.File.S3HeadersEntry
-	89,  // 61: varve.v1.ListResponse.files:type_name -> varve.v1.File
-	95,  // 62: varve.v1.ReadFilesResponse.contents:type_name -> varve.v1.Content
-	89,  // 63: varve.v1.Content.file:type_name -> varve.v1.File
-	4,   // 64: varve.v1.Content.error:type_name -> varve.v1.Error
-	6,   // 65: varve.v1.CreateSnapshotRequest.request_id:type_name -> varve.v1.RequestId
-	6,   // 66: varve.v1.DeleteSnapshotRequest.request_id:type_name -> varve.v1.RequestId
-	100, // 67: varve.v1.ListSnapshotsResponse.snapshots:type_name -> varve.v1.Snapshot
-	103, // 68: varve.v1.LogResponse.entries:type_name -> varve.v1.LogEntry
-	104, // 69: varve.v1.LogEntry.kept:type_name -> varve.v1.Kept
-	107, // 70: varve.v1.MeasureHistoryResponse.folders:type_name -> varve.v1.FolderHistory
-	108, // 71: varve.v1.MeasureHistoryResponse.snapshots:type_name -> varve.v1.SnapshotHistory
-	111, // 72: varve.v1.WatchResponse.versions:type_name -> varve.v1.WatchedVersion
-	103, // 73: varve.v1.WatchedVersion.entry:type_name -> varve.v1.LogEntry
-	58,  // 74: varve.v1.WatchedVersion.recovery:type_name -> varve.v1.Recovery
-	115, // 75: varve.v1.DiffResponse.differences:type_name -> varve.v1.Difference
-	114, // 76: varve.v1.DiffResponse.contested:type_name -> varve.v1.Contested
-	90,  // 77: varve.v1.FindBlocksRequest.blocks:type_name -> varve.v1.Block
-	6,   // 78: varve.v1.BeginTransactionRequest.request_id:type_name -> varve.v1.RequestId
-	83,  // 79: varve.v1.CommitTransactionRequest.options:type_name -> varve.v1.CommitOptions
-	6,   // 80: varve.v1.TransactionRequest.request_id:type_name -> varve.v1.RequestId
-	124, // 81: varve.v1.ListTransactionsResponse.transactions:type_name -> varve.v1.Transaction
-	134, // 82: varve.v1.ListTransactionsResponse.ended:type_name -> varve.v1.EndedBranches
-	138, // 83: varve.v1.FeedResponse.versions:type_name -> varve.v1.FeedVersion
-	136, // 84: varve.v1.FeedResponse.deletions:type_name -> varve.v1.Deletions
-	129, // 85: varve.v1.FeedResponse.position:type_name -> varve.v1.FeedPosition
-	133, // 86: varve.v1.FeedKeysRequest.from:type_name -> varve.v1.KeysPlace
-	132, // 87: varve.v1.UsedKeys.listed:type_name -> varve.v1.UsedKey
-	133, // 88: varve.v1.UsedKeys.next:type_name -> varve.v1.KeysPlace
-	135, // 89: varve.v1.EndedBranches.listed:type_name -> varve.v1.EndedBranch
-	1,   // 90: varve.v1.EndedBranch.role:type_name -> varve.v1.EndedBranch.Role
-	137, // 91: varve.v1.Deletions.listed:type_name -> varve.v1.Deletion
-	2,   // 92: varve.v1.Deletion.scope:type_name -> varve.v1.Deletion.Scope
-	103, // 93: varve.v1.FeedVersion.entry:type_name -> varve.v1.LogEntry
-	139, // 94: varve.v1.FeedVersion.changes:type_name -> varve.v1.FeedChange
-	58,  // 95: varve.v1.FeedVersion.gaps:type_name -> varve.v1.Recovery
-	89,  // 96: varve.v1.FeedChange.file:type_name -> varve.v1.File
-	140, // 97: varve.v1.FeedChange.merge:type_name -> varve.v1.MergeRules
-	147, // 98: varve.v1.Mirror.staged:type_name -> varve.v1.StagedVersion
-	142, // 99: varve.v1.Mirror.following:type_name -> varve.v1.Following
-	143, // 100: varve.v1.Following.contact:type_name -> varve.v1.ImportContact
-	144, // 101: varve.v1.Following.round:type_name -> varve.v1.ImportRound
-	145, // 102: varve.v1.Following.promotion:type_name -> varve.v1.Promotion
-	68,  // 103: varve.v1.ImportRound.limits:type_name -> varve.v1.Settings
-	155, // 104: varve.v1.Promotion.finish:type_name -> varve.v1.ImportFinish
-	4,   // 105: varve.v1.Promotion.error:type_name -> varve.v1.Error
-	103, // 106: varve.v1.StagedVersion.entry:type_name -> varve.v1.LogEntry
-	58,  // 107: varve.v1.StagedVersion.gaps:type_name -> varve.v1.Recovery
-	6,   // 108: varve.v1.ImportRequest.request_id:type_name -> varve.v1.RequestId
-	149, // 109: varve.v1.ImportRequest.versions:type_name -> varve.v1.ImportVersions
-	150, // 110: varve.v1.ImportRequest.begin:type_name -> varve.v1.ImportBegin
-	151, // 111: varve.v1.ImportRequest.part:type_name -> varve.v1.ImportPart
-	153, // 112: varve.v1.ImportRequest.snapshots:type_name -> varve.v1.ImportSnapshots
-	155, // 113: varve.v1.ImportRequest.finish:type_name -> varve.v1.ImportFinish
-	136, // 114: varve.v1.ImportRequest.deletions:type_name -> varve.v1.Deletions
-	152, // 115: varve.v1.ImportRequest.lost:type_name -> varve.v1.ImportLost
-	134, // 116: varve.v1.ImportRequest.ended_branches:type_name -> varve.v1.EndedBranches
-	131, // 117: varve.v1.ImportRequest.used_keys:type_name -> varve.v1.UsedKeys
-	143, // 118: varve.v1.ImportRequest.contact:type_name -> varve.v1.ImportContact
-	144, // 119: varve.v1.ImportRequest.round:type_name -> varve.v1.ImportRound
-	146, // 120: varve.v1.ImportRequest.drop_branches:type_name -> varve.v1.ImportBranchIds
-	145, // 121: varve.v1.ImportRequest.promotion:type_name -> varve.v1.Promotion
-	154, // 122: varve.v1.ImportRequest.kept:type_name -> varve.v1.ImportKept
-	138, // 123: varve.v1.ImportVersions.versions:type_name -> varve.v1.FeedVersion
-	124, // 124: varve.v1.ImportBegin.branch:type_name -> varve.v1.Transaction
-	138, // 125: varve.v1.ImportPart.part:type_name -> varve.v1.FeedVersion
-	90,  // 126: varve.v1.ImportLost.blocks:type_name -> varve.v1.Block
-	100, // 127: varve.v1.ImportSnapshots.snapshots:type_name -> varve.v1.Snapshot
-	104, // 128: varve.v1.ImportKept.listed:type_name -> varve.v1.Kept
-	68,  // 129: varve.v1.ImportFinish.settings:type_name -> varve.v1.Settings
-	160, // 130: varve.v1.Upgrade.nodes:type_name -> varve.v1.NodeBuild
-	159, // 131: varve.v1.Upgrade.left:type_name -> varve.v1.LeftBehind
-	8,   // 132: varve.v1.Varve.Init:input_type -> varve.v1.InitRequest
-	35,  // 133: varve.v1.Varve.Status:input_type -> varve.v1.StatusRequest
-	50,  // 134: varve.v1.Varve.ListNodes:input_type -> varve.v1.ListNodesRequest
-	52,  // 135: varve.v1.Varve.DrainNode:input_type -> varve.v1.DrainNodeRequest
-	53,  // 136: varve.v1.Varve.GetDrain:input_type -> varve.v1.GetDrainRequest
-	55,  // 137: varve.v1.Varve.RemoveNode:input_type -> varve.v1.RemoveNodeRequest
-	63,  // 138: varve.v1.Varve.OkToStop:input_type -> varve.v1.OkToStopRequest
-	65,  // 139: varve.v1.Varve.MaintainNodes:input_type -> varve.v1.MaintainNodesRequest
-	156, // 140: varve.v1.Varve.GetUpgrade:input_type -> varve.v1.GetUpgradeRequest
-	157, // 141: varve.v1.Varve.FinishUpgrade:input_type -> varve.v1.FinishUpgradeRequest
-	59,  // 142: varve.v1.Varve.RecoverNamespace:input_type -> varve.v1.RecoverNamespaceRequest
-	61,  // 143: varve.v1.Varve.RecoverRoot:input_type -> varve.v1.RecoverRootRequest
-	15,  // 144: varve.v1.Varve.CreateKey:input_type -> varve.v1.CreateKeyRequest
-	16,  // 145: varve.v1.Varve.UpdateKey:input_type -> varve.v1.UpdateKeyRequest
-	17,  // 146: varve.v1.Varve.RevokeKey:input_type -> varve.v1.RevokeKeyRequest
-	18,  // 147: varve.v1.Varve.ListKeys:input_type -> varve.v1.ListKeysRequest
-	20,  // 148: varve.v1.Varve.SetPublic:input_type -> varve.v1.SetPublicRequest
-	22,  // 149: varve.v1.Varve.RotateKey:input_type -> varve.v1.RotateKeyRequest
-	23,  // 150: varve.v1.Varve.RotateToken:input_type -> varve.v1.RotateTokenRequest
-	25,  // 151: varve.v1.Varve.CreateShare:input_type -> varve.v1.CreateShareRequest
-	26,  // 152: varve.v1.Varve.ListShares:input_type -> varve.v1.ListSharesRequest
-	27,  // 153: varve.v1.Varve.RevokeShare:input_type -> varve.v1.RevokeShareRequest
-	30,  // 154: varve.v1.Varve.PublishSnapshot:input_type -> varve.v1.PublishSnapshotRequest
-	31,  // 155: varve.v1.Varve.UnpublishSnapshot:input_type -> varve.v1.UnpublishSnapshotRequest
-	33,  // 156: varve.v1.Varve.ListPublications:input_type -> varve.v1.ListPublicationsRequest
-	70,  // 157: varve.v1.Varve.CreateNamespace:input_type -> varve.v1.CreateNamespaceRequest
-	71,  // 158: varve.v1.Varve.GetNamespace:input_type -> varve.v1.GetNamespaceRequest
-	72,  // 159: varve.v1.Varve.ListNamespaces:input_type -> varve.v1.ListNamespacesRequest
-	74,  // 160: varve.v1.Varve.UpdateNamespace:input_type -> varve.v1.UpdateNamespaceRequest
-	75,  // 161: varve.v1.Varve.DeleteNamespace:input_type -> varve.v1.DeleteNamespaceRequest
-	84,  // 162: varve.v1.Varve.Commit:input_type -> varve.v1.CommitRequest
-	86,  // 163: varve.v1.Varve.Settle:input_type -> varve.v1.SettleRequest
-	87,  // 164: varve.v1.Varve.Stat:input_type -> varve.v1.StatRequest
-	91,  // 165: varve.v1.Varve.List:input_type -> varve.v1.ListRequest
-	93,  // 166: varve.v1.Varve.ReadFiles:input_type -> varve.v1.ReadFilesRequest
-	101, // 167: varve.v1.Varve.Log:input_type -> varve.v1.LogRequest
-	109, // 168: varve.v1.Varve.Watch:input_type -> varve.v1.WatchRequest
-	112, // 169: varve.v1.Varve.Diff:input_type -> varve.v1.DiffRequest
-	105, // 170: varve.v1.Varve.MeasureHistory:input_type -> varve.v1.MeasureHistoryRequest
-	116, // 171: varve.v1.Varve.FindBlocks:input_type -> varve.v1.FindBlocksRequest
-	125, // 172: varve.v1.Varve.Audit:input_type -> varve.v1.AuditRequest
-	10,  // 173: varve.v1.Varve.ListLost:input_type -> varve.v1.ListLostRequest
-	118, // 174: varve.v1.Varve.BeginTransaction:input_type -> varve.v1.BeginTransactionRequest
-	119, // 175: varve.v1.Varve.CommitTransaction:input_type -> varve.v1.CommitTransactionRequest
-	120, // 176: varve.v1.Varve.AbortTransaction:input_type -> varve.v1.TransactionRequest
-	120, // 177: varve.v1.Varve.RenewTransaction:input_type -> varve.v1.TransactionRequest
-	122, // 178: varve.v1.Varve.ListTransactions:input_type -> varve.v1.ListTransactionsRequest
-	96,  // 179: varve.v1.Varve.CreateSnapshot:input_type -> varve.v1.CreateSnapshotRequest
-	97,  // 180: varve.v1.Varve.DeleteSnapshot:input_type -> varve.v1.DeleteSnapshotRequest
-	98,  // 181: varve.v1.Varve.ListSnapshots:input_type -> varve.v1.ListSnapshotsRequest
-	127, // 182: varve.v1.Varve.Feed:input_type -> varve.v1.FeedRequest
-	130, // 183: varve.v1.Varve.FeedKeys:input_type -> varve.v1.FeedKeysRequest
-	148, // 184: varve.v1.Varve.Import:input_type -> varve.v1.ImportRequest
-	9,   // 185: varve.v1.Varve.Init:output_type -> varve.v1.InitResponse
-	36,  // 186: varve.v1.Varve.Status:output_type -> varve.v1.StatusResponse
-	51,  // 187: varve.v1.Varve.ListNodes:output_type -> varve.v1.ListNodesResponse
-	49,  // 188: varve.v1.Varve.DrainNode:output_type -> varve.v1.Node
-	54,  // 189: varve.v1.Varve.GetDrain:output_type -> varve.v1.Drain
-	57,  // 190: varve.v1.Varve.RemoveNode:output_type -> varve.v1.RemoveNodeResponse
-	64,  // 191: varve.v1.Varve.OkToStop:output_type -> varve.v1.OkToStopResponse
-	66,  // 192: varve.v1.Varve.MaintainNodes:output_type -> varve.v1.MaintainNodesResponse
-	158, // 193: varve.v1.Varve.GetUpgrade:output_type -> varve.v1.Upgrade
-	158, // 194: varve.v1.Varve.FinishUpgrade:output_type -> varve.v1.Upgrade
-	60,  // 195: varve.v1.Varve.RecoverNamespace:output_type -> varve.v1.RecoverNamespaceResponse
-	62,  // 196: varve.v1.Varve.RecoverRoot:output_type -> varve.v1.RecoverRootResponse
-	14,  // 197: varve.v1.Varve.CreateKey:output_type -> varve.v1.Key
-	14,  // 198: varve.v1.Varve.UpdateKey:output_type -> varve.v1.Key
-	14,  // 199: varve.v1.Varve.RevokeKey:output_type -> varve.v1.Key
-	19,  // 200: varve.v1.Varve.ListKeys:output_type -> varve.v1.ListKeysResponse
-	21,  // 201: varve.v1.Varve.SetPublic:output_type -> varve.v1.SetPublicResponse
-	14,  // 202: varve.v1.Varve.RotateKey:output_type -> varve.v1.Key
-	24,  // 203: varve.v1.Varve.RotateToken:output_type -> varve.v1.TokenRotation
-	14,  // 204: varve.v1.Varve.CreateShare:output_type -> varve.v1.Key
-	19,  // 205: varve.v1.Varve.ListShares:output_type -> varve.v1.ListKeysResponse
-	14,  // 206: varve.v1.Varve.RevokeShare:output_type -> varve.v1.Key
-	29,  // 207: varve.v1.Varve.PublishSnapshot:output_type -> varve.v1.Publication
-	32,  // 208: varve.v1.Varve.UnpublishSnapshot:output_type -> varve.v1.UnpublishSnapshotResponse
-	34,  // 209: varve.v1.Varve.ListPublications:output_type -> varve.v1.ListPublicationsResponse
-	69,  // 210: varve.v1.Varve.CreateNamespace:output_type -> varve.v1.Namespace
-	69,  // 211: varve.v1.Varve.GetNamespace:output_type -> varve.v1.Namespace
-	73,  // 212: varve.v1.Varve.ListNamespaces:output_type -> varve.v1.ListNamespacesResponse
-	69,  // 213: varve.v1.Varve.UpdateNamespace:output_type -> varve.v1.Namespace
-	76,  // 214: varve.v1.Varve.DeleteNamespace:output_type -> varve.v1.DeleteNamespaceResponse
-	7,   // 215: varve.v1.Varve.Commit:output_type -> varve.v1.Outcome
-	7,   // 216: varve.v1.Varve.Settle:output_type -> varve.v1.Outcome
-	88,  // 217: varve.v1.Varve.Stat:output_type -> varve.v1.StatResponse
-	92,  // 218: varve.v1.Varve.List:output_type -> varve.v1.ListResponse
-	94,  // 219: varve.v1.Varve.ReadFiles:output_type -> varve.v1.ReadFilesResponse
-	102, // 220: varve.v1.Varve.Log:output_type -> varve.v1.LogResponse
-	110, // 221: varve.v1.Varve.Watch:output_type -> varve.v1.WatchResponse
-	113, // 222: varve.v1.Varve.Diff:output_type -> varve.v1.DiffResponse
-	106, // 223: varve.v1.Varve.MeasureHistory:output_type -> varve.v1.MeasureHistoryResponse
-	117, // 224: varve.v1.Varve.FindBlocks:output_type -> varve.v1.FindBlocksResponse
-	126, // 225: varve.v1.Varve.Audit:output_type -> varve.v1.AuditResponse
-	11,  // 226: varve.v1.Varve.ListLost:output_type -> varve.v1.ListLostResponse
-	7,   // 227: varve.v1.Varve.BeginTransaction:output_type -> varve.v1.Outcome
-	7,   // 228: varve.v1.Varve.CommitTransaction:output_type -> varve.v1.Outcome
-	121, // 229: varve.v1.Varve.AbortTransaction:output_type -> varve.v1.AbortTransactionResponse
-	124, // 230: varve.v1.Varve.RenewTransaction:output_type -> varve.v1.Transaction
-	123, // 231: varve.v1.Varve.ListTransactions:output_type -> varve.v1.ListTransactionsResponse
-	7,   // 232: varve.v1.Varve.CreateSnapshot:output_type -> varve.v1.Outcome
-	7,   // 233: varve.v1.Varve.DeleteSnapshot:output_type -> varve.v1.Outcome
-	99,  // 234: varve.v1.Varve.ListSnapshots:output_type -> varve.v1.ListSnapshotsResponse
-	128, // 235: varve.v1.Varve.Feed:output_type -> varve.v1.FeedResponse
-	131, // 236: varve.v1.Varve.FeedKeys:output_type -> varve.v1.UsedKeys
-	7,   // 237: varve.v1.Varve.Import:output_type -> varve.v1.Outcome
-	185, // [185:238] is the sub-list for method output_type
-	132, // [132:185] is the sub-list for method input_type
-	132, // [132:132] is the sub-list for extension type_name
-	132, // [132:132] is the sub-list for extension extendee
-	0,   // [0:132] is the sub-list for field type_name
+	163, // 26: varve.v1.StatusResponse.read_for_commits:type_name -> varve.v1.StatusResponse.ReadForCommitsEntry
+	45,  // 27: varve.v1.StatusResponse.meta_forecast:type_name -> varve.v1.Forecast
+	45,  // 28: varve.v1.StatusResponse.store_forecast:type_name -> varve.v1.Forecast
+	46,  // 29: varve.v1.StatusResponse.growing:type_name -> varve.v1.Growth
+	49,  // 30: varve.v1.ListNodesResponse.nodes:type_name -> varve.v1.Node
+	56,  // 31: varve.v1.RemoveNodeRequest.nodes:type_name -> varve.v1.NodeToRemove
+	58,  // 32: varve.v1.RecoverNamespaceResponse.recovery:type_name -> varve.v1.Recovery
+	67,  // 33: varve.v1.Settings.copies:type_name -> varve.v1.Scheme
+	67,  // 34: varve.v1.Settings.stripe:type_name -> varve.v1.Scheme
+	68,  // 35: varve.v1.Namespace.settings:type_name -> varve.v1.Settings
+	58,  // 36: varve.v1.Namespace.recoveries:type_name -> varve.v1.Recovery
+	141, // 37: varve.v1.Namespace.mirror:type_name -> varve.v1.Mirror
+	68,  // 38: varve.v1.CreateNamespaceRequest.settings:type_name -> varve.v1.Settings
+	69,  // 39: varve.v1.ListNamespacesResponse.namespaces:type_name -> varve.v1.Namespace
+	68,  // 40: varve.v1.UpdateNamespaceRequest.settings:type_name -> varve.v1.Settings
+	6,   // 41: varve.v1.UpdateNamespaceRequest.request_id:type_name -> varve.v1.RequestId
+	68,  // 42: varve.v1.UpdateNamespaceRequest.if_retention:type_name -> varve.v1.Settings
+	79,  // 43: varve.v1.Change.put:type_name -> varve.v1.Put
+	80,  // 44: varve.v1.Change.delete:type_name -> varve.v1.Delete
+	81,  // 45: varve.v1.Change.copy:type_name -> varve.v1.Copy
+	82,  // 46: varve.v1.Change.restore:type_name -> varve.v1.Restore
+	78,  // 47: varve.v1.Change.if_seen:type_name -> varve.v1.Seen
+	164, // 48: varve.v1.Put.metadata:type_name -> varve.v1.Put.MetadataEntry
+	165, // 49: varve.v1.Put.s3_headers:type_name -> varve.v1.Put.S3HeadersEntry
+	6,   // 50: varve.v1.CommitOptions.request_id:type_name -> varve.v1.RequestId
+	77,  // 51: varve.v1.CommitRequest.changes:type_name -> varve.v1.Change
+	83,  // 52: varve.v1.CommitRequest.options:type_name -> varve.v1.CommitOptions
+	77,  // 53: varve.v1.PublishPart.change:type_name -> varve.v1.Change
+	83,  // 54: varve.v1.PublishPart.commit:type_name -> varve.v1.CommitOptions
+	90,  // 55: varve.v1.PublishPart.known:type_name -> varve.v1.Block
+	6,   // 56: varve.v1.SettleRequest.request_id:type_name -> varve.v1.RequestId
+	89,  // 57: varve.v1.StatResponse.file:type_name -> varve.v1.File
+	90,  // 58: varve.v1.StatResponse.blocks:type_name -> varve.v1.Block
+	166, // 59: varve.v1.File.metadata:type_name -> varve.v1.File.MetadataEntry
+	90,  // 60: varve.v1.File.blocks:type_name -> varve.v1.Block
+	167, // 61: varve.v1.File.s3_headers:type_name -> varve.v1.File.S3HeadersEntry
+	89,  // 62: varve.v1.ListResponse.files:type_name -> varve.v1.File
+	95,  // 63: varve.v1.ReadFilesResponse.contents:type_name -> varve.v1.Content
+	89,  // 64: varve.v1.Content.file:type_name -> varve.v1.File
+	4,   // 65: varve.v1.Content.error:type_name -> varve.v1.Error
+	6,   // 66: varve.v1.CreateSnapshotRequest.request_id:type_name -> varve.v1.RequestId
+	6,   // 67: varve.v1.DeleteSnapshotRequest.request_id:type_name -> varve.v1.RequestId
+	100, // 68: varve.v1.ListSnapshotsResponse.snapshots:type_name -> varve.v1.Snapshot
+	103, // 69: varve.v1.LogResponse.entries:type_name -> varve.v1.LogEntry
+	104, // 70: varve.v1.LogEntry.kept:type_name -> varve.v1.Kept
+	107, // 71: varve.v1.MeasureHistoryResponse.folders:type_name -> varve.v1.FolderHistory
+	108, // 72: varve.v1.MeasureHistoryResponse.snapshots:type_name -> varve.v1.SnapshotHistory
+	111, // 73: varve.v1.WatchResponse.versions:type_name -> varve.v1.WatchedVersion
+	103, // 74: varve.v1.WatchedVersion.entry:type_name -> varve.v1.LogEntry
+	58,  // 75: varve.v1.WatchedVersion.recovery:type_name -> varve.v1.Recovery
+	115, // 76: varve.v1.DiffResponse.differences:type_name -> varve.v1.Difference
+	114, // 77: varve.v1.DiffResponse.contested:type_name -> varve.v1.Contested
+	90,  // 78: varve.v1.FindBlocksRequest.blocks:type_name -> varve.v1.Block
+	6,   // 79: varve.v1.BeginTransactionRequest.request_id:type_name -> varve.v1.RequestId
+	83,  // 80: varve.v1.CommitTransactionRequest.options:type_name -> varve.v1.CommitOptions
+	6,   // 81: varve.v1.TransactionRequest.request_id:type_name -> varve.v1.RequestId
+	124, // 82: varve.v1.ListTransactionsResponse.transactions:type_name -> varve.v1.Transaction
+	134, // 83: varve.v1.ListTransactionsResponse.ended:type_name -> varve.v1.EndedBranches
+	138, // 84: varve.v1.FeedResponse.versions:type_name -> varve.v1.FeedVersion
+	136, // 85: varve.v1.FeedResponse.deletions:type_name -> varve.v1.Deletions
+	129, // 86: varve.v1.FeedResponse.position:type_name -> varve.v1.FeedPosition
+	133, // 87: varve.v1.FeedKeysRequest.from:type_name -> varve.v1.KeysPlace
+	132, // 88: varve.v1.UsedKeys.listed:type_name -> varve.v1.UsedKey
+	133, // 89: varve.v1.UsedKeys.next:type_name -> varve.v1.KeysPlace
+	135, // 90: varve.v1.EndedBranches.listed:type_name -> varve.v1.EndedBranch
+	1,   // 91: varve.v1.EndedBranch.role:type_name -> varve.v1.EndedBranch.Role
+	137, // 92: varve.v1.Deletions.listed:type_name -> varve.v1.Deletion
+	2,   // 93: varve.v1.Deletion.scope:type_name -> varve.v1.Deletion.Scope
+	103, // 94: varve.v1.FeedVersion.entry:type_name -> varve.v1.LogEntry
+	139, // 95: varve.v1.FeedVersion.changes:type_name -> varve.v1.FeedChange
+	58,  // 96: varve.v1.FeedVersion.gaps:type_name -> varve.v1.Recovery
+	89,  // 97: varve.v1.FeedChange.file:type_name -> varve.v1.File
+	140, // 98: varve.v1.FeedChange.merge:type_name -> varve.v1.MergeRules
+	147, // 99: varve.v1.Mirror.staged:type_name -> varve.v1.StagedVersion
+	142, // 100: varve.v1.Mirror.following:type_name -> varve.v1.Following
+	143, // 101: varve.v1.Following.contact:type_name -> varve.v1.ImportContact
+	144, // 102: varve.v1.Following.round:type_name -> varve.v1.ImportRound
+	145, // 103: varve.v1.Following.promotion:type_name -> varve.v1.Promotion
+	68,  // 104: varve.v1.ImportRound.limits:type_name -> varve.v1.Settings
+	155, // 105: varve.v1.Promotion.finish:type_name -> varve.v1.ImportFinish
+	4,   // 106: varve.v1.Promotion.error:type_name -> varve.v1.Error
+	103, // 107: varve.v1.StagedVersion.entry:type_name -> varve.v1.LogEntry
+	58,  // 108: varve.v1.StagedVersion.gaps:type_name -> varve.v1.Recovery
+	6,   // 109: varve.v1.ImportRequest.request_id:type_name -> varve.v1.RequestId
+	149, // 110: varve.v1.ImportRequest.versions:type_name -> varve.v1.ImportVersions
+	150, // 111: varve.v1.ImportRequest.begin:type_name -> varve.v1.ImportBegin
+	151, // 112: varve.v1.ImportRequest.part:type_name -> varve.v1.ImportPart
+	153, // 113: varve.v1.ImportRequest.snapshots:type_name -> varve.v1.ImportSnapshots
+	155, // 114: varve.v1.ImportRequest.finish:type_name -> varve.v1.ImportFinish
+	136, // 115: varve.v1.ImportRequest.deletions:type_name -> varve.v1.Deletions
+	152, // 116: varve.v1.ImportRequest.lost:type_name -> varve.v1.ImportLost
+	134, // 117: varve.v1.ImportRequest.ended_branches:type_name -> varve.v1.EndedBranches
+	131, // 118: varve.v1.ImportRequest.used_keys:type_name -> varve.v1.UsedKeys
+	143, // 119: varve.v1.ImportRequest.contact:type_name -> varve.v1.ImportContact
+	144, // 120: varve.v1.ImportRequest.round:type_name -> varve.v1.ImportRound
+	146, // 121: varve.v1.ImportRequest.drop_branches:type_name -> varve.v1.ImportBranchIds
+	145, // 122: varve.v1.ImportRequest.promotion:type_name -> varve.v1.Promotion
+	154, // 123: varve.v1.ImportRequest.kept:type_name -> varve.v1.ImportKept
+	138, // 124: varve.v1.ImportVersions.versions:type_name -> varve.v1.FeedVersion
+	124, // 125: varve.v1.ImportBegin.branch:type_name -> varve.v1.Transaction
+	138, // 126: varve.v1.ImportPart.part:type_name -> varve.v1.FeedVersion
+	90,  // 127: varve.v1.ImportLost.blocks:type_name -> varve.v1.Block
+	100, // 128: varve.v1.ImportSnapshots.snapshots:type_name -> varve.v1.Snapshot
+	104, // 129: varve.v1.ImportKept.listed:type_name -> varve.v1.Kept
+	68,  // 130: varve.v1.ImportFinish.settings:type_name -> varve.v1.Settings
+	160, // 131: varve.v1.Upgrade.nodes:type_name -> varve.v1.NodeBuild
+	159, // 132: varve.v1.Upgrade.left:type_name -> varve.v1.LeftBehind
+	8,   // 133: varve.v1.Varve.Init:input_type -> varve.v1.InitRequest
+	35,  // 134: varve.v1.Varve.Status:input_type -> varve.v1.StatusRequest
+	50,  // 135: varve.v1.Varve.ListNodes:input_type -> varve.v1.ListNodesRequest
+	52,  // 136: varve.v1.Varve.DrainNode:input_type -> varve.v1.DrainNodeRequest
+	53,  // 137: varve.v1.Varve.GetDrain:input_type -> varve.v1.GetDrainRequest
+	55,  // 138: varve.v1.Varve.RemoveNode:input_type -> varve.v1.RemoveNodeRequest
+	63,  // 139: varve.v1.Varve.OkToStop:input_type -> varve.v1.OkToStopRequest
+	65,  // 140: varve.v1.Varve.MaintainNodes:input_type -> varve.v1.MaintainNodesRequest
+	156, // 141: varve.v1.Varve.GetUpgrade:input_type -> varve.v1.GetUpgradeRequest
+	157, // 142: varve.v1.Varve.FinishUpgrade:input_type -> varve.v1.FinishUpgradeRequest
+	59,  // 143: varve.v1.Varve.RecoverNamespace:input_type -> varve.v1.RecoverNamespaceRequest
+	61,  // 144: varve.v1.Varve.RecoverRoot:input_type -> varve.v1.RecoverRootRequest
+	15,  // 145: varve.v1.Varve.CreateKey:input_type -> varve.v1.CreateKeyRequest
+	16,  // 146: varve.v1.Varve.UpdateKey:input_type -> varve.v1.UpdateKeyRequest
+	17,  // 147: varve.v1.Varve.RevokeKey:input_type -> varve.v1.RevokeKeyRequest
+	18,  // 148: varve.v1.Varve.ListKeys:input_type -> varve.v1.ListKeysRequest
+	20,  // 149: varve.v1.Varve.SetPublic:input_type -> varve.v1.SetPublicRequest
+	22,  // 150: varve.v1.Varve.RotateKey:input_type -> varve.v1.RotateKeyRequest
+	23,  // 151: varve.v1.Varve.RotateToken:input_type -> varve.v1.RotateTokenRequest
+	25,  // 152: varve.v1.Varve.CreateShare:input_type -> varve.v1.CreateShareRequest
+	26,  // 153: varve.v1.Varve.ListShares:input_type -> varve.v1.ListSharesRequest
+	27,  // 154: varve.v1.Varve.RevokeShare:input_type -> varve.v1.RevokeShareRequest
+	30,  // 155: varve.v1.Varve.PublishSnapshot:input_type -> varve.v1.PublishSnapshotRequest
+	31,  // 156: varve.v1.Varve.UnpublishSnapshot:input_type -> varve.v1.UnpublishSnapshotRequest
+	33,  // 157: varve.v1.Varve.ListPublications:input_type -> varve.v1.ListPublicationsRequest
+	70,  // 158: varve.v1.Varve.CreateNamespace:input_type -> varve.v1.CreateNamespaceRequest
+	71,  // 159: varve.v1.Varve.GetNamespace:input_type -> varve.v1.GetNamespaceRequest
+	72,  // 160: varve.v1.Varve.ListNamespaces:input_type -> varve.v1.ListNamespacesRequest
+	74,  // 161: varve.v1.Varve.UpdateNamespace:input_type -> varve.v1.UpdateNamespaceRequest
+	75,  // 162: varve.v1.Varve.DeleteNamespace:input_type -> varve.v1.DeleteNamespaceRequest
+	84,  // 163: varve.v1.Varve.Commit:input_type -> varve.v1.CommitRequest
+	86,  // 164: varve.v1.Varve.Settle:input_type -> varve.v1.SettleRequest
+	87,  // 165: varve.v1.Varve.Stat:input_type -> varve.v1.StatRequest
+	91,  // 166: varve.v1.Varve.List:input_type -> varve.v1.ListRequest
+	93,  // 167: varve.v1.Varve.ReadFiles:input_type -> varve.v1.ReadFilesRequest
+	101, // 168: varve.v1.Varve.Log:input_type -> varve.v1.LogRequest
+	109, // 169: varve.v1.Varve.Watch:input_type -> varve.v1.WatchRequest
+	112, // 170: varve.v1.Varve.Diff:input_type -> varve.v1.DiffRequest
+	105, // 171: varve.v1.Varve.MeasureHistory:input_type -> varve.v1.MeasureHistoryRequest
+	116, // 172: varve.v1.Varve.FindBlocks:input_type -> varve.v1.FindBlocksRequest
+	125, // 173: varve.v1.Varve.Audit:input_type -> varve.v1.AuditRequest
+	10,  // 174: varve.v1.Varve.ListLost:input_type -> varve.v1.ListLostRequest
+	118, // 175: varve.v1.Varve.BeginTransaction:input_type -> varve.v1.BeginTransactionRequest
+	119, // 176: varve.v1.Varve.CommitTransaction:input_type -> varve.v1.CommitTransactionRequest
+	120, // 177: varve.v1.Varve.AbortTransaction:input_type -> varve.v1.TransactionRequest
+	120, // 178: varve.v1.Varve.RenewTransaction:input_type -> varve.v1.TransactionRequest
+	122, // 179: varve.v1.Varve.ListTransactions:input_type -> varve.v1.ListTransactionsRequest
+	96,  // 180: varve.v1.Varve.CreateSnapshot:input_type -> varve.v1.CreateSnapshotRequest
+	97,  // 181: varve.v1.Varve.DeleteSnapshot:input_type -> varve.v1.DeleteSnapshotRequest
+	98,  // 182: varve.v1.Varve.ListSnapshots:input_type -> varve.v1.ListSnapshotsRequest
+	127, // 183: varve.v1.Varve.Feed:input_type -> varve.v1.FeedRequest
+	130, // 184: varve.v1.Varve.FeedKeys:input_type -> varve.v1.FeedKeysRequest
+	148, // 185: varve.v1.Varve.Import:input_type -> varve.v1.ImportRequest
+	9,   // 186: varve.v1.Varve.Init:output_type -> varve.v1.InitResponse
+	36,  // 187: varve.v1.Varve.Status:output_type -> varve.v1.StatusResponse
+	51,  // 188: varve.v1.Varve.ListNodes:output_type -> varve.v1.ListNodesResponse
+	49,  // 189: varve.v1.Varve.DrainNode:output_type -> varve.v1.Node
+	54,  // 190: varve.v1.Varve.GetDrain:output_type -> varve.v1.Drain
+	57,  // 191: varve.v1.Varve.RemoveNode:output_type -> varve.v1.RemoveNodeResponse
+	64,  // 192: varve.v1.Varve.OkToStop:output_type -> varve.v1.OkToStopResponse
+	66,  // 193: varve.v1.Varve.MaintainNodes:output_type -> varve.v1.MaintainNodesResponse
+	158, // 194: varve.v1.Varve.GetUpgrade:output_type -> varve.v1.Upgrade
+	158, // 195: varve.v1.Varve.FinishUpgrade:output_type -> varve.v1.Upgrade
+	60,  // 196: varve.v1.Varve.RecoverNamespace:output_type -> varve.v1.RecoverNamespaceResponse
+	62,  // 197: varve.v1.Varve.RecoverRoot:output_type -> varve.v1.RecoverRootResponse
+	14,  // 198: varve.v1.Varve.CreateKey:output_type -> varve.v1.Key
+	14,  // 199: varve.v1.Varve.UpdateKey:output_type -> varve.v1.Key
+	14,  // 200: varve.v1.Varve.RevokeKey:output_type -> varve.v1.Key
+	19,  // 201: varve.v1.Varve.ListKeys:output_type -> varve.v1.ListKeysResponse
+	21,  // 202: varve.v1.Varve.SetPublic:output_type -> varve.v1.SetPublicResponse
+	14,  // 203: varve.v1.Varve.RotateKey:output_type -> varve.v1.Key
+	24,  // 204: varve.v1.Varve.RotateToken:output_type -> varve.v1.TokenRotation
+	14,  // 205: varve.v1.Varve.CreateShare:output_type -> varve.v1.Key
+	19,  // 206: varve.v1.Varve.ListShares:output_type -> varve.v1.ListKeysResponse
+	14,  // 207: varve.v1.Varve.RevokeShare:output_type -> varve.v1.Key
+	29,  // 208: varve.v1.Varve.PublishSnapshot:output_type -> varve.v1.Publication
+	32,  // 209: varve.v1.Varve.UnpublishSnapshot:output_type -> varve.v1.UnpublishSnapshotResponse
+	34,  // 210: varve.v1.Varve.ListPublications:output_type -> varve.v1.ListPublicationsResponse
+	69,  // 211: varve.v1.Varve.CreateNamespace:output_type -> varve.v1.Namespace
+	69,  // 212: varve.v1.Varve.GetNamespace:output_type -> varve.v1.Namespace
+	73,  // 213: varve.v1.Varve.ListNamespaces:output_type -> varve.v1.ListNamespacesResponse
+	69,  // 214: varve.v1.Varve.UpdateNamespace:output_type -> varve.v1.Namespace
+	76,  // 215: varve.v1.Varve.DeleteNamespace:output_type -> varve.v1.DeleteNamespaceResponse
+	7,   // 216: varve.v1.Varve.Commit:output_type -> varve.v1.Outcome
+	7,   // 217: varve.v1.Varve.Settle:output_type -> varve.v1.Outcome
+	88,  // 218: varve.v1.Varve.Stat:output_type -> varve.v1.StatResponse
+	92,  // 219: varve.v1.Varve.List:output_type -> varve.v1.ListResponse
+	94,  // 220: varve.v1.Varve.ReadFiles:output_type -> varve.v1.ReadFilesResponse
+	102, // 221: varve.v1.Varve.Log:output_type -> varve.v1.LogResponse
+	110, // 222: varve.v1.Varve.Watch:output_type -> varve.v1.WatchResponse
+	113, // 223: varve.v1.Varve.Diff:output_type -> varve.v1.DiffResponse
+	106, // 224: varve.v1.Varve.MeasureHistory:output_type -> varve.v1.MeasureHistoryResponse
+	117, // 225: varve.v1.Varve.FindBlocks:output_type -> varve.v1.FindBlocksResponse
+	126, // 226: varve.v1.Varve.Audit:output_type -> varve.v1.AuditResponse
+	11,  // 227: varve.v1.Varve.ListLost:output_type -> varve.v1.ListLostResponse
+	7,   // 228: varve.v1.Varve.BeginTransaction:output_type -> varve.v1.Outcome
+	7,   // 229: varve.v1.Varve.CommitTransaction:output_type -> varve.v1.Outcome
+	121, // 230: varve.v1.Varve.AbortTransaction:output_type -> varve.v1.AbortTransactionResponse
+	124, // 231: varve.v1.Varve.RenewTransaction:output_type -> varve.v1.Transaction
+	123, // 232: varve.v1.Varve.ListTransactions:output_type -> varve.v1.ListTransactionsResponse
+	7,   // 233: varve.v1.Varve.CreateSnapshot:output_type -> varve.v1.Outcome
+	7,   // 234: varve.v1.Varve.DeleteSnapshot:output_type -> varve.v1.Outcome
+	99,  // 235: varve.v1.Varve.ListSnapshots:output_type -> varve.v1.ListSnapshotsResponse
+	128, // 236: varve.v1.Varve.Feed:output_type -> varve.v1.FeedResponse
+	131, // 237: varve.v1.Varve.FeedKeys:output_type -> varve.v1.UsedKeys
+	7,   // 238: varve.v1.Varve.Import:output_type -> varve.v1.Outcome
+	186, // [186:239] is the sub-list for method output_type
+	133, // [133:186] is the sub-list for method input_type
+	133, // [133:133] is the sub-list for extension type_name
+	133, // [133:133] is the sub-list for extension extendee
+	0,   // [0:133] is the sub-list for field type_name
 }
 
 func init() { file_varvepb_varve_proto_init() }
@@ -13837,7 +13852,7 @@ func file_varvepb_varve_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_varvepb_varve_proto_rawDesc), len(file_varvepb_varve_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   164,
+			NumMessages:   165,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

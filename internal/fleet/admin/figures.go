@@ -74,8 +74,11 @@ func (r report) addRepair(reports nodeReports, counts []finding[*pb.Counted]) {
 
 func (r report) addLoad(reports nodeReports) {
 	rates := map[uint64]float64{}
-	r.RefusalsPerSecond = map[string]float64{}
+	r.RefusalsPerSecond, r.ReadForCommits = map[string]float64{}, map[string]uint64{}
 	for _, said := range reports {
+		for namespace, bytes := range said.GetReadForCommits() {
+			r.ReadForCommits[r.groupName(namespace)] += bytes
+		}
 		for namespace, rate := range said.GetRequestsPerSecond() {
 			rates[namespace] += float64(rate)
 			r.RequestsPerSecond += float64(rate)

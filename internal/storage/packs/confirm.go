@@ -101,6 +101,14 @@ func (p *Packs) AwaitReadable(ctx context.Context, namespace uint64, packs []*bl
 	return p.confirmReadable(ctx, allIn(namespace), packs, readBytes, cmp.Or(silence, backlogTimeout))
 }
 
+// ReadFor is AwaitReadable of every byte, as a part of a long reading.
+func (p *Packs) ReadFor(ctx context.Context, reading *storepb.LongReading, namespace uint64, packs []*blockpb.Pack) []Standing {
+	spans, bytes := wholeShards(packs, math.MaxInt)
+	in := p.newInquiry(allIn(namespace), packs, spans)
+	in.forLiving, in.reading = backlogTimeout, reading
+	return in.run(ctx, readingTimeout(bytes), (*Standing).Readable)
+}
+
 // ReadBack is ConfirmReadable, of every byte, for packs that each have their own namespace.
 func (p *Packs) ReadBack(ctx context.Context, namespaces []uint64, packs []*blockpb.Pack) []Standing {
 	return p.confirmReadable(ctx, func(pack int) uint64 { return namespaces[pack] }, packs, math.MaxInt, 0)
@@ -175,6 +183,8 @@ type inquiry struct {
 	hurried bool
 	// forStragglers says how long the other stores have, once every pack stands well enough.
 	forStragglers func() time.Duration
+	// reading may be nil.
+	reading *storepb.LongReading
 }
 
 // question is one call to a store.
@@ -299,7 +309,7 @@ func (in *inquiry) anyAtWork() bool {
 // connection left over from before a restart.
 func (in *inquiry) ask(ctx context.Context, to transport.Peer, q *question) {
 	for failures := 0; failures < 2; {
-		q.unsound, q.err = in.stores.Unsound(ctx, to, q.names, q.spans)
+		q.unsound, q.err = in.stores.UnsoundIn(ctx, to, in.reading, q.names, q.spans)
 		if q.err == nil || ctx.Err() != nil {
 			return
 		}

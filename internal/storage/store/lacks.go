@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io/fs"
 	"slices"
+	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/background"
 	"github.com/tidewater-imaging/varve/internal/base/block"
@@ -153,7 +154,12 @@ func (s *Store) serveLacks(_ transport.Peer, request []byte, reply transport.Rep
 		defer q.close()
 		q.later = asked.Names
 		answer, lacks := &storepb.Lacking{Format: wireFormat}, s.lacks
-		if asked.Sound {
+		began := time.Now()
+		if asked.Sound && asked.Reading != nil {
+			lacks = func(q *verifier, name block.ShardName) (bool, error) {
+				return s.unsoundIn(asked.Reading, q, name, takeSpan(&asked))
+			}
+		} else if asked.Sound {
 			lacks = func(q *verifier, name block.ShardName) (bool, error) { return s.unsound(q, name, takeSpan(&asked)) }
 		}
 		for encoded := range slices.Chunk(asked.Names, block.ShardNameBytes) {
@@ -168,6 +174,10 @@ func (s *Store) serveLacks(_ transport.Peer, request []byte, reply transport.Rep
 			if lacking {
 				answer.Names = append(answer.Names, encoded...)
 			}
+		}
+		if rest := s.restAfter(asked.Reading, time.Since(began)); rest > 0 {
+			time.AfterFunc(rest, func() { reply(answer, nil) })
+			return
 		}
 		reply(answer, nil)
 	})

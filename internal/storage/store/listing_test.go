@@ -12,6 +12,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/proto/storepb"
 )
 
 const listedShards = 3 * PromptShards
@@ -158,4 +159,37 @@ func TestAStoreAddsUpWhatItHoldsAndKeepsRoomFromClientsAlone(t *testing.T) {
 	must(t, r.put(4, small))
 	must(t, r.put(5, large))
 	holds(2 * (small + large))
+}
+
+func TestALongReadingReadsEachShardOnceWhoeverAsksAndAnotherReadsItAgain(t *testing.T) {
+	r, _, reads := listedRig(t)
+	ask := func(askedIndex uint64, serials ...int) (unsound []byte, read int64) {
+		var names []byte
+		var spans []*storepb.Span
+		for _, serial := range serials {
+			names, spans = nameOf(serial).Append(names), append(spans, &storepb.Span{Length: uint32([]int{small, SmallBytes + 1}[serial/listedShards])})
+		}
+		reads.Store(0)
+		unsound, err := r.client.UnsoundIn(t.Context(), r.to, &storepb.LongReading{Lease: 1, AskedIndex: askedIndex, Paced: true}, names, spans)
+		must(t, err)
+		return unsound, reads.Load()
+	}
+	r.zero(listedShards + 1)
+	for _, c := range []struct {
+		askedIndex uint64
+		reads      bool
+	}{{7, true}, {7, false}, {8, true}} {
+		if unsound, read := ask(c.askedIndex, 0, listedShards); len(unsound) > 0 || read > 0 != c.reads {
+			t.Errorf("for %+v it has read %d times, and names %x", c, read, unsound)
+		}
+		if unsound, _ := ask(c.askedIndex, listedShards+1); len(unsound) == 0 {
+			t.Errorf("for %+v a spoiled shard is sound", c)
+		}
+	}
+	must(t, r.store.Trash([]block.ShardName{nameOf(0)}))
+	_, err := r.store.Purge([]block.ShardName{nameOf(0)})
+	must(t, err)
+	if unsound, _ := ask(7, 0); len(unsound) == 0 {
+		t.Error("a shard that has been erased since it was read is sound")
+	}
 }

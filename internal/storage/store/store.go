@@ -79,6 +79,7 @@ type Store struct {
 	trash    trash
 	listings listings
 	verified verified
+	readings longReadings
 	reads    chan func()
 	readers  sync.WaitGroup
 	eraEnded atomic.Pointer[func(namespace, lease uint64) bool]

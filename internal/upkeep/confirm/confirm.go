@@ -40,6 +40,8 @@ type Asker struct {
 	ahead        bool
 	silence      time.Duration
 	verification *packs.Verification
+	// progress is set for the first reading of a commit that waits in the log.
+	progress *progress
 }
 
 // Into returns an Asker for the checks that a proposal is to rest on. It adds each answer to a verification, and ends each check by
@@ -236,9 +238,12 @@ func (w *walk) page(ctx context.Context, asked *pb.ListReferences) (*pb.Referenc
 			return page, nil, nil
 		}
 		var standings []packs.Standing
-		if w.patient || w.awaits || w.read != nil {
+		switch {
+		case w.progress != nil:
+			standings = w.readInSteps(ctx, page.Packs)
+		case w.patient || w.awaits || w.read != nil:
 			standings = w.Packs.AwaitReadable(ctx, w.ns.Id, page.Packs, readBytes, w.silence)
-		} else {
+		default:
 			standings = w.Packs.ConfirmReadable(ctx, w.ns.Id, page.Packs, readBytes)
 		}
 		var lacking []block.ShardName

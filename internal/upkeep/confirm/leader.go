@@ -12,6 +12,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/host"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/internal/storage/packs"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
@@ -26,8 +27,8 @@ const (
 	leastReadLife = time.Second
 )
 
-// Leader answers the questions of the namespaces that a node leads. It keeps nothing that must last: the next leader begins
-// the open ones again.
+// Leader answers the questions of the namespaces that a node leads. It keeps nothing that must last: the next leader asks
+// the open ones again, and the stores pass over what they have read for them.
 type Leader struct {
 	asker   Asker
 	maps    *cluster.Cache
@@ -38,6 +39,7 @@ type Leader struct {
 	mu sync.Mutex
 	// readBacks has the last of each commit.
 	readBacks map[commit]readBack
+	reading   map[*progress]struct{}
 }
 
 type commit struct{ group, lease uint64 }
@@ -52,6 +54,7 @@ type readBack struct {
 func Start(net *transport.Net, cache *cluster.Cache, client *route.Client, server *host.Server) *Leader {
 	ctx, stop := context.WithCancel(context.Background())
 	l := &Leader{asker: Asker{Meta: client, Packs: packs.NewUnhurried(net, cache), patient: true}, maps: cache, server: server, stop: stop, readBacks: map[commit]readBack{}}
+	l.reading = map[*progress]struct{}{}
 	l.running.Go(func() { l.run(ctx) })
 	return l
 }
@@ -140,9 +143,15 @@ func (l *Leader) readBack(ctx context.Context, ns *clusterpb.Namespace, q host.V
 		return l.asker.soundBeyond(ctx, ns, intents, maps.Clone(read))
 	}
 	began, read := time.Now(), map[packKey]bool{}
-	unconfirmed, err = l.asker.soundBeyond(ctx, ns, intents, read)
+	asker := l.asker
+	if q.Unread && l.maps.Map().ClusterLevel() >= level.Three {
+		var done func()
+		asker.progress, done = l.follow(q)
+		defer done()
+	}
+	unconfirmed, err = asker.soundBeyond(ctx, ns, intents, read)
 	if q.Ours && unconfirmed == nil && err == nil {
-		unconfirmed, err = l.asker.soundBeyond(ctx, ns, &pb.ListReferences{Of: pb.ListReferences_OF_OVERRIDDEN, Transaction: q.Transaction}, read)
+		unconfirmed, err = asker.soundBeyond(ctx, ns, &pb.ListReferences{Of: pb.ListReferences_OF_OVERRIDDEN, Transaction: q.Transaction}, read)
 	}
 	if unconfirmed == nil && err == nil && ctx.Err() == nil {
 		l.noteRead(q, read, time.Since(began))
