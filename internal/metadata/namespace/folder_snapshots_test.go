@@ -58,6 +58,14 @@ func TestAFoldersSnapshotIsNoWholeVersion(t *testing.T) {
 	b.wantCode(b.ask(&pb.Query{Op: &pb.Query_ListSnapshots{ListSnapshots: &pb.ListSnapshots{Removed: true}}}).Error, errs.Invalid)
 }
 
+func TestADiffFromAFoldersSnapshotFindsAFileThatExpiredVersionsAdded(t *testing.T) {
+	b := rigWithCitedTiles(t)
+	differences := b.ask(&pb.Query{Op: &pb.Query_Diff{Diff: &pb.Diff{FromRef: "cited"}}}).Diff.GetDifferences()
+	if len(differences) != 2 || differences[0].Kind != "modified" || differences[1].Path != "tiles/b" || differences[1].Kind != "added" {
+		t.Errorf("it differs by %v", differences)
+	}
+}
+
 func TestAHoldOfAFoldersSnapshotOutlastsItsRemovalAndHasOnlyTheFolder(t *testing.T) {
 	b := rigWithCitedTiles(t)
 	hold := b.beginWith(&pb.Begin{Kind: pb.Transaction_KIND_READ_ONLY, Ref: "cited", LifeMs: hourMs})
