@@ -60,6 +60,7 @@ This index has the main decisions that stand. The other entries are refinements,
 | Maintenance is a mark that only puts repair off. | [412](412-maintenance.md) |
 | Routine checks go by listings, and a crash by a verified point. | [413](413-checks-without-opens.md) |
 | Stores remember and pace the reading for a large move. | [414](414-long-readings.md) |
+| Copysets are dealt once for all maps with the same stores. | [415](415-copysets-are-dealt-once.md) |
 | Copies are re-coded by the pack, or written as stripes at once. | [152](152-re-coding-by-the-pack.md), [205](205-stripes-at-once.md) |
 | Disks that hang, crawl or fill are gone round. | [12](12-sick-disks.md) |
 

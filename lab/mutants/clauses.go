@@ -39,7 +39,7 @@ func inPart(name, test, file, find, with string) clause {
 }
 
 func clauses() []clause {
-	return slices.Concat(notaryClauses(), swapClauses(), sumClauses(), copyClauses(), readClauses(), eraClauses(), mirrorClauses(), historyClauses(), backupClauses(), upgradeClauses(), largeClauses(), lapseClauses(), mapClauses(), storeClauses(), upkeepClauses(), roomClauses())
+	return slices.Concat(notaryClauses(), swapClauses(), sumClauses(), copyClauses(), readClauses(), eraClauses(), mirrorClauses(), historyClauses(), backupClauses(), upgradeClauses(), largeClauses(), lapseClauses(), mapClauses(), storeClauses(), upkeepClauses(), roomClauses(), routineClauses())
 }
 
 // folder is that of the test. The parts of a namespace's state machine are tested through the whole.

@@ -109,7 +109,7 @@ func (m *Map) Rebalance(pack *blockpb.Pack, usable func(node uint32) bool) []Mov
 		r.holders, r.seed = append(r.holders, holder), r.seed+mix(uint64(holder.Id), 0)
 	}
 	r.perZone = max(mostInAZone(r.holders), min(zoneGoal(r.scheme, m.StoresByZone()), int(r.scheme.Parity)))
-	if move := r.withinCell(m.copysetsOf(pack).forScheme(r.scheme)); move.To != nil {
+	if move := r.withinCell(m.copysetsOf(pack).forScheme(r.scheme).dealt()); move.To != nil {
 		return []Move{move}
 	}
 	return r.toEmptierCell()
@@ -209,7 +209,7 @@ func (r *rebalancing) toEmptierCell() []Move {
 	})
 	slices.SortFunc(emptier, func(a, b *Cell) int { return cmp.Compare(mix(uint64(a.ID), r.seed), mix(uint64(b.ID), r.seed)) })
 	for _, cell := range emptier {
-		sets := cell.copysets.forScheme(r.scheme)
+		sets := cell.copysets.forScheme(r.scheme).dealt()
 		count := uint64(len(sets.weightSums))
 		for i := range count {
 			if set := sets.set(int((r.seed%count + i) % count)); r.canTakeAll(set, here) {

@@ -63,7 +63,7 @@ func groupByCell(all *copysets) []*Cell {
 		}
 		cell := byID[node.Cell]
 		if cell == nil {
-			cell = &Cell{ID: node.Cell, copysets: &copysets{clusterByZone: all.clusterByZone}}
+			cell = &Cell{ID: node.Cell, copysets: &copysets{clusterByZone: all.clusterByZone, deals: all.deals, among: int64(node.Cell)}}
 			cell.balance = sync.OnceValue(func() cellBalance { return balanceOf(cell.Stores) })
 			byID[node.Cell] = cell
 		}

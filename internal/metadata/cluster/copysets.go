@@ -30,9 +30,12 @@ type copysets struct {
 	// clusterByZone counts the machines of the whole cluster, which is what the gate goes by.
 	clusterByZone func() map[string]int
 	byScheme      sync.Map // [2]uint32{data, parity} to *schemeCopysets
+	// deals is shared with other maps, in which these stores are `among`.
+	deals *deals
+	among int64
 }
 
-// forScheme does the work, which is put off until a pack is placed.
+// forScheme has the stores and the limits. The sets themselves are made only once they are dealt.
 func (c *copysets) forScheme(s *block.Scheme) *schemeCopysets {
 	key := [2]uint32{s.GetData(), s.GetParity()}
 	cached, ok := c.byScheme.Load(key)
@@ -40,7 +43,7 @@ func (c *copysets) forScheme(s *block.Scheme) *schemeCopysets {
 		cached, _ = c.byScheme.LoadOrStore(key, &schemeCopysets{})
 	}
 	sets := cached.(*schemeCopysets)
-	sets.once.Do(func() { sets.build(s, c.nodes, c.clusterByZone()) })
+	sets.once.Do(func() { sets.build(s, c) })
 	return sets
 }
 
@@ -52,8 +55,14 @@ type schemeCopysets struct {
 	width, parity int
 	// No zone may have more than zoneLimit of a pack's shards, and none should have more than zoneGoal.
 	zoneLimit, zoneGoal int
-	members             []*clusterpb.Node // the copysets, end to end
-	weightSums          []float64         // of each copyset and those before it
+	// possible is false if there can be no sets.
+	possible bool
+
+	of         *copysets
+	scheme     *block.Scheme
+	dealOnce   sync.Once
+	members    []*clusterpb.Node // the copysets, end to end
+	weightSums []float64         // of each copyset and those before it
 
 	usableOnce  sync.Once
 	usableBytes float64
@@ -69,42 +78,51 @@ type zone struct {
 	dealt, inSet int
 }
 
-// build deals from every store that there has ever been, and then finds stand-ins for those that cannot
-// take their place. So a store that leaves changes only the sets that it was in.
-func (c *schemeCopysets) build(s *block.Scheme, nodes []*clusterpb.Node, clusterByZone map[string]int) {
-	c.width, c.parity = block.Width(s), int(s.GetParity())
-	var ever []*clusterpb.Node
-	for _, node := range nodes {
-		if everStored(node) {
-			ever = append(ever, node)
-		}
-		if InService(node) {
-			c.stores = append(c.stores, node)
-		}
+func (c *schemeCopysets) build(s *block.Scheme, of *copysets) {
+	c.of, c.scheme, c.width, c.parity = of, s.CloneVT(), block.Width(s), int(s.GetParity())
+	c.stores = slices.DeleteFunc(slices.Clone(of.nodes), func(node *clusterpb.Node) bool { return !InService(node) })
+	byZone := of.clusterByZone()
+	if of.among != wholeCluster {
+		byZone = MachinesByZone(c.stores, InService)
 	}
-	byZone := MachinesByZone(c.stores, InService)
 	for _, machines := range byZone {
 		c.machines += machines
 	}
-	c.zoneLimit, c.zoneGoal = block.ZoneLimit(s, clusterByZone), zoneGoal(s, byZone)
-	if c.machines < c.width || c.zoneGoal > c.zoneLimit {
-		c.zoneGoal = min(c.zoneGoal, c.zoneLimit)
-		return
-	}
+	c.zoneLimit = block.ZoneLimit(s, of.clusterByZone())
+	goal := zoneGoal(s, byZone)
+	c.zoneGoal, c.possible = min(goal, c.zoneLimit), c.machines >= c.width && goal <= c.zoneLimit
+}
+
+// dealt makes the sets and weighs them, and returns c.
+func (c *schemeCopysets) dealt() *schemeCopysets {
+	c.dealOnce.Do(func() {
+		if !c.possible {
+			return
+		}
+		c.members = c.of.deals.membersOf(dealKey{c.of.among, c.width, c.parity}, c.of.nodes, c.dealAnew)
+		sum := 0.0
+		for set := range slices.Chunk(c.members, c.width) {
+			sum += leastFreeBytes(set)
+			c.weightSums = append(c.weightSums, sum)
+		}
+	})
+	return c
+}
+
+// dealAnew deals from every store that there has ever been, and then finds stand-ins for those that cannot
+// take their place. So a store that leaves changes only the sets that it was in.
+func (c *schemeCopysets) dealAnew() []*clusterpb.Node {
+	ever := slices.DeleteFunc(slices.Clone(c.of.nodes), func(node *clusterpb.Node) bool { return !everStored(node) })
 	zones, largest := groupByZone(ever)
 	for _, z := range zones {
 		z.weight = coarseWeight(len(z.stores), largest)
 	}
-	perZone := zoneGoal(s, MachinesByZone(ever, everStored))
+	perZone := zoneGoal(c.scheme, MachinesByZone(ever, everStored))
 	for shuffle := range uint64(shuffles) {
 		c.deal(zones, len(ever), perZone, shuffle)
 	}
 	c.fillVacancies()
-	sum := 0.0
-	for set := range slices.Chunk(c.members, c.width) {
-		sum += leastFreeBytes(set)
-		c.weightSums = append(c.weightSums, sum)
-	}
+	return c.members
 }
 
 func everStored(node *clusterpb.Node) bool { return node.Store || node.WasStore }
@@ -139,21 +157,27 @@ func (c *schemeCopysets) fillVacancies() {
 			}
 		}
 	}
+	counts := make([]uint64, len(c.stores))
+	for i, store := range c.stores {
+		counts[i] = uint64(inSets[store])
+	}
 	for at, member := range c.members {
 		if member != nil {
 			continue
 		}
-		rank := func(store *clusterpb.Node) uint64 {
-			return uint64(inSets[store])<<32 | mix(uint64(store.Id), uint64(at))>>32
-		}
-		var best *clusterpb.Node // the zone goal always leaves room for a whole set
-		for _, store := range c.stores {
-			if (best == nil || rank(store) < rank(best)) && fits(store, c.set(at/c.width), at%c.width, c.zoneGoal) {
-				best = store
+		// The zone goal always leaves room for a whole set.
+		best, bestRank := -1, uint64(math.MaxUint64)
+		for i, store := range c.stores {
+			if counts[i] > bestRank>>32 {
+				continue
+			}
+			rank := counts[i]<<32 | mix(uint64(store.Id), uint64(at))>>32
+			if rank < bestRank && fits(store, c.set(at/c.width), at%c.width, c.zoneGoal) {
+				best, bestRank = i, rank
 			}
 		}
-		c.members[at] = best
-		inSets[best]++
+		c.members[at] = c.stores[best]
+		counts[best]++
 	}
 }
 

@@ -210,7 +210,10 @@ func (m *Map) with(delta *clusterpb.Delta) *Map {
 }
 
 func (m *Map) putNodes(changed []*clusterpb.Node) {
-	nodes := slices.Clone(m.nodes)
+	nodes, dealt := slices.Clone(m.nodes), &deals{}
+	if m.anywhere != nil && !slices.ContainsFunc(changed, func(node *clusterpb.Node) bool { return !dealtAlike(m.Node(node.Id), node) }) {
+		dealt = m.anywhere.deals
+	}
 	for _, node := range changed {
 		if i, found := findNode(nodes, node.Id); found {
 			nodes[i] = node
@@ -220,7 +223,7 @@ func (m *Map) putNodes(changed []*clusterpb.Node) {
 		m.nodesEpoch, m.fatesEpoch = max(m.nodesEpoch, node.Epoch), max(m.fatesEpoch, FateEpoch(node))
 	}
 	m.nodes = nodes
-	anywhere := &copysets{nodes: nodes, clusterByZone: sync.OnceValue(func() map[string]int { return MachinesByZone(nodes, InService) })}
+	anywhere := &copysets{nodes: nodes, deals: dealt, among: wholeCluster, clusterByZone: sync.OnceValue(func() map[string]int { return MachinesByZone(nodes, InService) })}
 	m.anywhere, m.cells = anywhere, sync.OnceValue(func() []*Cell { return groupByCell(anywhere) })
 }
 

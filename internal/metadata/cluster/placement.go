@@ -40,7 +40,7 @@ func (m *Map) Place(s *block.Scheme, shardBytes int, usable func(node uint32) bo
 		p.Widen()
 		return p, nil
 	}
-	p := &Placement{sets: m.anywhere.forScheme(s), shardBytes: uint64(shardBytes), usable: usable}
+	p := &Placement{sets: m.anywhere.forScheme(s).dealt(), shardBytes: uint64(shardBytes), usable: usable}
 	if p.sets.machines < p.sets.width {
 		return nil, errs.New(errs.Unavailable, "%s needs %d stores on distinct machines, and the cluster has %d in service; add stores, or choose a narrower protection",
 			block.FormatScheme(s), p.sets.width, p.sets.machines)
@@ -66,7 +66,8 @@ func (m *Map) PlaceIn(ids []uint32, s *block.Scheme, shardBytes int, usable func
 	p := &Placement{anywhere: m.anywhere, scheme: s, shardBytes: uint64(shardBytes), usable: usable}
 	first := drawCell(cells)
 	for i := range cells {
-		if p.sets = cells[(first+i)%len(cells)].copysets.forScheme(s); len(p.sets.members) > 0 && p.choose() {
+		p.sets = cells[(first+i)%len(cells)].copysets.forScheme(s).dealt()
+		if len(p.sets.members) > 0 && p.choose() {
 			return p
 		}
 	}

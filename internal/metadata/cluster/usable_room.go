@@ -11,13 +11,18 @@ func (m *Map) UsableBytes(s *block.Scheme) float64 {
 }
 
 func (c *schemeCopysets) findUsableBytes() float64 {
-	byZone, total := map[string]map[string]float64{}, 0.0
+	// byZone has the room of each machine.
+	byZone, places, total := map[string][]float64{}, map[string]int{}, 0.0
 	for _, store := range c.stores {
-		if byZone[store.Zone] == nil {
-			byZone[store.Zone] = map[string]float64{}
-		}
-		byZone[store.Zone][machineOf(store)] += float64(store.FreeBytes)
 		total += float64(store.FreeBytes)
+		if place, known := places[store.Machine]; known && place < len(byZone[store.Zone]) {
+			byZone[store.Zone][place] += float64(store.FreeBytes)
+			continue
+		}
+		if store.Machine != "" {
+			places[store.Machine] = len(byZone[store.Zone])
+		}
+		byZone[store.Zone] = append(byZone[store.Zone], float64(store.FreeBytes))
 	}
 	// Of so many bytes, a machine can take one place's part at most, and a zone that of zoneLimit places.
 	holds := func(bytes float64) bool {

@@ -1,0 +1,22 @@
+package mutants
+
+// routineClauses guard what a fleet's routine leaves out: repair during maintenance, and opens and reads that would only be repeated.
+func routineClauses() []clause {
+	const maintenance, store = "metadata/cluster/maintenance.go", "storage/store/"
+	return []clause{
+		inFile("admit-maintenance-on-an-old-map", "TestTheRootAdmitsMaintenanceOnlyBesideWhatItsSenderSaw", maintenance,
+			"!asked(node) && FateEpoch(node) > command.SeenEpoch", "FateEpoch(node) > 1<<60"),
+		inFile("count-on-a-voter-in-maintenance", "TestTheRootAdmitsMaintenanceOnlyBesideWhatItsSenderSaw", maintenance,
+			"!asked(node) && !InMaintenance(node)", "!asked(node)"),
+		inFile("crowd-a-pack-onto-nodes-in-maintenance", "TestANewPackReadsWithoutAllTheNodesThatAreInMaintenance", "metadata/cluster/placement.go",
+			"away <= p.sets.parity", "away > 0"),
+		inFile("balance-into-a-crowded-zone", "TestAZoneThatComesBackEmptyIsFilledAgainAndItsLayoutsGrowNoMore", "metadata/cluster/balance.go",
+			"fits(to, r.holders, place, r.perZone)", "fits(to, r.holders, place, 9)"),
+		inFile("trust-a-listing-after-a-crash", "TestAfterACrashWhatWasWrittenSinceTheVerifiedPointIsReadOnce", store+"listing.go",
+			" && s.verified.covers(name, p)", ""),
+		inFile("trust-the-index-without-a-listing", "TestARoutineQuestionFindsWhatHasVanishedUnderASoundIndex", store+"listing.go",
+			"l.shows(name, p) && ", "l != nil && "),
+		inFile("take-a-reading-for-another-question", "TestALongReadingReadsEachShardOnceWhoeverAsksAndAnotherReadsItAgain", store+"long_reading.go",
+			"reading.Lease, reading.AskedIndex", "reading.Lease, 0"),
+	}
+}
