@@ -17,6 +17,8 @@ everyone. So both reach every gateway, are deposited, and stay pending when with
 | A cap on anonymous requests under way | A few hundred fast readers still fill the link. The cap is a rate, in slices of 256 KiB. |
 
 The digest is worked out by the gateway, and not taken from the client, since the page vouches for it. That work goes on between a client's attempts.
+In one run on three nodes that shared three cores of a busy machine, publishing took 0.13 s for 1,001 files and 4.2 s for 300,000. The larger one's
+page then took 14 to 22 ms, and `cite` 0.14 s, against 6.7 s with its manifest. One anonymous download ran at 70 MB/s, with the rate at 67.
 
 **Web viewers.** Reads of files and of S3 carry `Access-Control-Allow-Origin: *`. To name the origin instead would be one header away from letting
 the cookie through, which `*` never does. A node without a token sends none. A request with a key and without an `Origin`, as all of the main job's are,

@@ -19,7 +19,9 @@ it, which a gateway learns from the certificates that they show.
 **What stays open.** The old token works until the finish, so the door is as open as before until an operator closes it. And a client that keeps the old
 authority would take the removed machine for a gateway, if that could take over an address.
 
-**Cost.** The first version made `BenchmarkCheckingARequest` slower, from 368 to 455 ns to 458 to 520 ns in five alternating runs, by a larger `Caller` and a search for each question. A caller is now one pointer, kept with its header for as long as the map is the same.
+**Cost.** The first version made `BenchmarkCheckingARequest` slower, from 368 to 455 ns to 458 to 520 ns in five alternating runs, by a larger `Caller` and a search for each question. A caller is now one pointer, kept with its header for as long as the map is the same. On a far busier machine, the best of 40 short runs was then 550, 573, 631 and 779 ns, against 605, 611, 608 and 1,058 before any of this. The benchmark leaves out the counters of [432](432-who-read-what.md).
+
+At the finish every link that is older than the first step closes at once. In one run of 250 commits by the command line, on three nodes of a busy machine, none failed, the median took 69 ms and the worst 254.
 
 A wrong secret now waits for the root, at most 2 s, since it may be one that this gateway has not heard of. Those questions share the bound of ten a second.
 

@@ -69,9 +69,8 @@ def test_a_publication_is_read_without_a_key_until_it_is_withdrawn(client, cited
 
 
 def test_a_folders_key_writes_there_in_every_way(client, cited, tmp_path):
-    grant = {"namespace": cited, "folder": "data/raw/", "right": "WRITE"}
-    key = client._session.change("", "CreateKey", {"name": cited, "grants": [grant]}, "")
-    lab, folder = holding(client, key["access_key"], key["secret_key"]), f"{cited}/data/raw"
+    key = client.create_key(cited, {f"{cited}/data/raw": "write"})
+    lab, folder = holding(client, key.access_key, key.secret_key), f"{cited}/data/raw"
     read_in_every_way(lab, folder, tmp_path)
     (tmp_path / "large").write_bytes(bytes(range(256)) * (160 << 10))
     lab.upload(tmp_path / "large", f"{folder}/large")
@@ -89,6 +88,21 @@ def test_a_folders_key_writes_there_in_every_way(client, cited, tmp_path):
     assert [file.path.rsplit("/")[-1] for file in client.ls(f"{folder}/")] == ["a", "b", "c", "large"]
     with pytest.raises(varve.Denied):
         lab.put(f"{cited}/other", b"")
+
+
+def test_a_key_is_made_given_a_new_secret_and_revoked(client, cited):
+    key = client.create_key(cited, {f"{cited}@paper": "read", "lab7-*": "admin"}, life=3600)
+    assert key.rights == {f"{cited}@paper": "read", "lab7-*": "admin"}
+    assert key.expires
+    assert replace(key, secret_key="") in client.keys()
+    rotated = client.rotate_key(cited)
+    assert holding(client, key.access_key, rotated.secret_key).read(f"{cited}@paper/other") == b"other"
+    with pytest.raises(varve.Denied):
+        holding(client, key.access_key, key.secret_key).read(f"{cited}@paper/other")
+    for _ in range(2):
+        client.revoke_key(cited)
+    with pytest.raises(varve.Denied):
+        holding(client, key.access_key, rotated.secret_key).read(f"{cited}@paper/other")
 
 
 @pytest.mark.parametrize("life", [0, -1, True, "1h", float("nan")])

@@ -75,6 +75,9 @@ func newLimitsScene(t *testing.T) *limitsScene {
 	}
 	s.keys[expired] = newKey(t, s.admin, string(expired), client.KeyOptions{Rights: map[string]client.Right{"tiles": client.AdminRight}, Life: time.Second})
 	s.fill()
+	if status, reply := s.send(s.Config(), "POST /tiles/b-hidden?uploads", ""); status != http.StatusOK {
+		t.Fatalf("an upload begins with %d %s", status, reply)
+	}
 	for who, options := range map[kind]client.KeyOptions{
 		outsider: rightIn("hidden", client.AdminRight), snapshot: rightIn("tiles@paper", client.ReadRight),
 		snapshotFolder: rightIn("tiles@paper/open/", client.ReadRight), folderReads: rightIn("tiles/open/", client.ReadRight),

@@ -1,19 +1,14 @@
 """Opening one snapshot to a reviewer, or to everyone. All but `publications` need the admin right in its namespace."""
 
-import base64
-import math
-import secrets
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from datetime import UTC, datetime, timedelta
 from typing import Any
 
 from ._reading import Where
-from ._writing import Writing
 from .address import Address
-from .errors import Conflict, Invalid
-
-_MOST_RACES = 64
+from .errors import Invalid
+from .keys import Keys, as_folder, new_nonce, whole_seconds
 
 
 @dataclass(frozen=True)
@@ -75,22 +70,19 @@ class Publication:
         )
 
 
-class Sharing(Writing):
+class Sharing(Keys):
     """The part of a Client that shares and publishes."""
 
     def share(self, address: Where, life: timedelta | float, *, note: str = "") -> Share:
         """Makes a link and an access key for a snapshot, or a folder of it. They work for `life`, which may be in seconds."""
         at = Address.parse(address)
-        seconds = life.total_seconds() if isinstance(life, timedelta) else life
-        if isinstance(seconds, bool) or not isinstance(seconds, int | float) or not 0 < seconds < math.inf:
-            raise Invalid(f"a share lasts for a time above 0, and not {life!r}")
         request = {
             "namespace": at.namespace,
             "snapshot": at.ref,
-            "folder": at.path and at.path.removesuffix("/") + "/",
-            "life_seconds": str(math.ceil(seconds)),
+            "folder": as_folder(at.path),
+            "life_seconds": whole_seconds(life),
             "note": note,
-            "nonce": base64.b64encode(secrets.token_bytes(16)).decode(),
+            "nonce": new_nonce(),
         }
         advice = "if the share is listed, revoke it; then make it again"
         return Share._decode(self._session.change("", "CreateShare", request, advice))
@@ -122,15 +114,3 @@ class Sharing(Writing):
         """Returns those of a namespace, or else of all in which the key is an admin."""
         listed = self._session.query("", "ListPublications", {"namespace": namespace})["publications"]
         return [Publication._decode(message) for message in listed]
-
-    def _change_once(self, method: str, request: Mapping[str, Any]) -> Mapping[str, Any]:
-        """The request names the map's epoch, so that no late copy of it undoes a later change. Its first refusal tells that."""
-        seen = 0
-        for _ in range(_MOST_RACES):
-            try:
-                return self._session.change("", method, {**request, "seen_epoch": str(seen)}, "it is safe to ask again")
-            except Conflict as conflict:
-                if conflict.head <= seen:
-                    raise
-                seen = conflict.head
-        raise Conflict("too many others are changing it at once; nothing was applied")
