@@ -64,6 +64,7 @@ func operations() []operation {
 		read("ListSnapshots", in),
 		read("Feed", in),
 		read("FeedKeys", in),
+		read("Watch", in),
 		read("ListLost", in),
 		call("ListNamespaces", "{", anyKey),
 		call("ListPublications", "{", anyKey),

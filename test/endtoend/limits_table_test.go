@@ -116,6 +116,9 @@ func addReads(rows map[string][]row) {
 			add("ReadFiles", `"ref": "REF", "paths": ["FOLDERa"], "versions": [1]`, withHistory)
 		}
 	}
+	// Only a listing takes "/" for no path at all.
+	rows["List"] = append(rows["List"], row{`{"namespace": "tiles", "ref": "paper", "prefix": "/"}`, partReaders})
+	rows["Log"] = append(rows["Log"], row{`{"namespace": "tiles", "path": "/"}`, wholeReaders})
 	// A cursor is the caller's to choose, and must not lead out of the folder. These are "a" and "open-not/".
 	for _, from := range []string{"YQ==", "b3Blbi1ub3Qv"} {
 		rows["List"] = append(rows["List"], row{`{"namespace": "tiles", "prefix": "open/", "from": "` + from + `"}`, folderReaders})

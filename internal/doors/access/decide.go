@@ -38,8 +38,8 @@ const (
 	AnyPart
 )
 
-// noPath is the prefix by which clients ask whether a ref names anything, since no path begins with it.
-const noPath = "/"
+// NoPath is the prefix of the listing by which clients ask what a ref names, since no path begins with it.
+const NoPath = "/"
 
 func (n *Need) metBy(grant *varvepb.Grant) bool {
 	inSnapshot := grant.Snapshot == "" || grant.Snapshot == n.Ref || n.Extent == AnyPart
@@ -136,11 +136,7 @@ func (c Caller) MayRead(ctx context.Context, namespace, ref string) error {
 
 // ToRead is the need of a read that shows only what begins with a prefix, and only at one ref.
 func ToRead(namespace, ref, prefix string) Need {
-	need := Need{Right: rightToRead(ref), Namespace: namespace, Ref: ref, Path: prefix}
-	if prefix == noPath {
-		need.Extent = AnyPath
-	}
-	return need
+	return Need{Right: rightToRead(ref), Namespace: namespace, Ref: ref, Path: prefix}
 }
 
 // MayReadAt decides such a read. A listing of more than the key opens is refused, and not cut down: a sync would take what is left

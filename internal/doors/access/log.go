@@ -184,7 +184,7 @@ func (c Caller) Note(ctx context.Context, namespace, ref string, paths ...string
 	}
 	e.Ref = cmp.Or(e.Ref, cut(ref))
 	for _, path := range paths {
-		if path == "" || path == noPath || e.seen[path] || len(e.Paths) == mostPaths {
+		if path == "" || path == NoPath || e.seen[path] || len(e.Paths) == mostPaths {
 			continue
 		}
 		if e.seen == nil {

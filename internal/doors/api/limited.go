@@ -51,6 +51,11 @@ func folderReader(ctx context.Context, c access.Caller, r *varvepb.ListRequest) 
 	if len(r.Paths) > 0 {
 		return pathsReader(ctx, c, r.Namespace, r.Ref, r.Paths)
 	}
+	if r.Prefix == access.NoPath {
+		need := access.ToRead(r.Namespace, r.Ref, "")
+		need.Extent = access.AnyPath
+		return c.Decide(ctx, need)
+	}
 	return prefixReader(ctx, c, r.Namespace, r.Ref, &r.Prefix)
 }
 

@@ -15,6 +15,9 @@ func watcher(ctx context.Context, c access.Caller, r *varvepb.WatchRequest) erro
 // watch shows a folder's key what its log would. Other watchers share the versions, so it changes none of them.
 func (d *door) watch(ctx context.Context, c access.Caller, r *varvepb.WatchRequest) (*varvepb.WatchResponse, error) {
 	page, err := d.gateway.Watch(ctx, r)
+	if err == nil {
+		err = watcher(ctx, c, r) // The wait may have outlasted the key.
+	}
 	if err != nil || c.Sees(r.Namespace) {
 		return page, err
 	}

@@ -1,4 +1,4 @@
-"""Opening one snapshot to a reviewer, or to everyone. All but `publications` need the admin right in its namespace."""
+"""Opening one snapshot to a reviewer, or to everyone. That takes an admin of its namespace."""
 
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
