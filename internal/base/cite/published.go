@@ -13,7 +13,7 @@ import (
 func OfPublication(p *varvepb.Publication) *Citation {
 	credits := p.GetCredits()
 	return &Citation{
-		Address: "varve://" + p.Namespace + "@" + p.Snapshot + "/" + p.Folder, Namespace: p.Namespace, Snapshot: p.Snapshot, Version: p.Version,
+		Address: "varve://" + p.Namespace + "@" + p.Snapshot + "/" + p.Folder, Namespace: p.Namespace, Snapshot: p.Snapshot, Folder: p.Folder, Version: p.Version,
 		Date: time.UnixMilli(p.CommittedUnixMs).UTC(), Files: int(p.Files), Bytes: int64(p.Bytes), Digest: p.Digest,
 		URL: p.Url, Title: credits.GetTitle(), Creators: credits.GetCreators(), License: credits.GetLicense(), DOI: credits.GetDoi(),
 	}
