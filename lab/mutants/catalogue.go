@@ -125,8 +125,8 @@ func eraseOnNoAnswer() mutant {
 // expiryIgnoresPins keeps dead files only for the bases of transactions that write, and so not for snapshots.
 func expiryIgnoresPins() mutant {
 	return mutant{"expiry-ignores-snapshots", []sign{{"held", ""}, {"fixed-snapshots", ""}, {"whole-commits", `"Snapshot":`}}, []edit{
-		{"internal/metadata/namespace/tree/expiry.go", "s.pins.covers(dead.Birth, death)", "(&Pins{versions: s.pins.bases}).covers(dead.Birth, death)"},
-		{"internal/metadata/namespace/tree/expiry.go", "s.pins.covers(file.Birth, death)", "(&Pins{versions: s.pins.bases}).covers(file.Birth, death)"},
+		{"internal/metadata/namespace/tree/expiry.go", "s.pins.keeps(path, dead.Birth, death)", "(&Pins{versions: s.pins.bases}).covers(dead.Birth, death)"},
+		{"internal/metadata/namespace/tree/expiry.go", "s.pins.keeps(changed.Path, file.Birth, death)", "(&Pins{versions: s.pins.bases}).covers(file.Birth, death)"},
 	}}
 }
 
