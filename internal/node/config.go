@@ -74,6 +74,8 @@ type Config struct {
 	ReadTimeout time.Duration
 	// Beat is how long a busy gateway gathers small publishes; 0 means commit.DefaultBeat. A leader's is half as long.
 	Beat time.Duration
+	// Strain is that of transport.Config, for a node that SharesProcess.
+	Strain func() float64
 	// QueueDelay is that of gateway.Config.
 	QueueDelay time.Duration
 	// TransactionLife is how long a transaction may idle unless its client says, and TrashFor how long an erased

@@ -46,10 +46,10 @@ func (n *node) tuneRuntime() {
 	}
 }
 
-// strainGauge is nil for a node that shares its process, whose use of the cores says nothing of it.
+// strainGauge measures nothing for a node that shares its process, whose use of the cores says nothing of it.
 func (n *node) strainGauge() func() float64 {
 	if n.SharesProcess {
-		return nil
+		return n.Strain
 	}
 	return new(machine.Strain).Measure
 }

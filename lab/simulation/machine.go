@@ -54,6 +54,8 @@ type process struct {
 
 func (m *machine) address() string { return m.Name + ":7700" }
 
+const strainSeconds = 7
+
 func (m *machine) start() {
 	s := m.site
 	s.processes++
@@ -64,6 +66,8 @@ func (m *machine) start() {
 	config := s.settings.Node
 	config.Dir, config.Name, config.Zone, config.Log = nodeDir, m.Name, m.Zone, s.nodeLog(m.Name)
 	config.FS, config.Listener, config.Dial, config.SharesProcess = p.files, listener{m.host.Listen(), m}, m.dial, true
+	// Nodes are short of cores in turn, since they batch more then, and otherwise read ahead and go round slow stores sooner.
+	config.Strain = func() float64 { return float64((time.Now().Unix()/strainSeconds + int64(p.id)) % 2) }
 	for _, other := range s.machines {
 		config.Join = append(config.Join, other.address())
 	}

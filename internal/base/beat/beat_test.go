@@ -31,6 +31,7 @@ func TestABeatFollowsTheRateAndTheQueueAndNeedsCompany(t *testing.T) {
 func TestAGatewayThatIsShortOfCoresHasABeatForAllButALoneJob(t *testing.T) {
 	for load, want := range map[Load]time.Duration{
 		{UnderWay: 1, Strain: 1}: 0, {UnderWay: 2, Strain: 1}: 2 * ms, {UnderWay: 50, Strain: 0.5}: 4 * ms, {UnderWay: 50, Strain: 1}: 8 * ms,
+		{UnderWay: 500, Strain: 0.25}: 4 * ms, {UnderWay: 500, Strain: 0.75}: 16 * ms, {UnderWay: 500, Strain: 1}: 16 * ms,
 	} {
 		if got := Length(8*ms, load); got != want {
 			t.Errorf("%+v: the beat is %v, want %v", load, got, want)

@@ -3,6 +3,8 @@ package beat
 import "time"
 
 const (
+	// A crowd makes the beat of a gateway that is short of cores longer than usual, by this for each request.
+	perRequestAtFullStrain = 300 * time.Microsecond
 	// MostBeats bounds a beat, in usual ones.
 	MostBeats = 4
 	// From fullRate requests a second, messages of their own would keep several cores busy, and the beat is the usual one.
@@ -31,6 +33,8 @@ func Length(usual time.Duration, l Load) time.Duration {
 	company := time.Duration(l.UnderWay - fewRequests)
 	forRate := min(usual*time.Duration(min(l.PerSecond, fullRate))/fullRate, company*perRequest)
 	forQueue := min(max(min(2*l.Queue, 2*usual), l.Queue), MostBeats*usual, company*perRequestInAQueue)
-	forStrain := time.Duration(l.Strain * float64(min(usual, usual*time.Duration(l.UnderWay-1)/fewRequests)))
+	// A gateway whose own cores are all in use sees little of a queue, since its quickest batches still slip through.
+	atFullStrain := max(min(usual, usual*time.Duration(l.UnderWay-1)/fewRequests), min(3*usual, company*perRequestAtFullStrain))
+	forStrain := time.Duration(l.Strain * float64(atFullStrain))
 	return step(usual, max(forRate, forQueue, forStrain))
 }

@@ -16,12 +16,16 @@ import (
 const (
 	crowdedReads, crowdedTopics = 64, 8
 	readBeat                    = 4 * time.Millisecond
+	// A gateway whose next batch may be so far off has doubled its beat.
+	sparingWait = 20 * time.Millisecond
 )
 
 // piggyback is under the lock of sharedQueries.
 type piggyback struct {
 	expected bool
-	waiting  []*sharedQuery
+	// sparing is set while the beat is so long that even reads which need no leader are to save their messages.
+	sparing bool
+	waiting []*sharedQuery
 	// overdue sends them without a batch.
 	overdue  *time.Timer
 	sendHeld func()
@@ -54,7 +58,7 @@ func (p *piggyback) expectBeat() {
 }
 
 func (p *piggyback) hold(t topic, q *sharedQuery) {
-	if p.expected {
+	if p.expected && (p.sparing || !t.fixed) {
 		q.held, p.waiting = &heldQuery{topic: t}, append(p.waiting, q)
 		q.held.heard.Add(1)
 	}
@@ -73,6 +77,7 @@ func (n *Namespaces) takeHeld(next time.Duration) (held []*sharedQuery) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	held, s.waiting, s.expected = s.waiting, make([]*sharedQuery, 0, 2*len(s.waiting)), next > 0
+	s.sparing = next >= sparingWait
 	for _, q := range held {
 		q.leave()
 	}

@@ -27,9 +27,9 @@ const (
 
 // topic is what the sharers of a query have in common.
 type topic struct {
-	namespace             *clusterpb.Namespace
-	ref                   string
-	describes, piggybacks bool
+	namespace                    *clusterpb.Namespace
+	ref                          string
+	describes, piggybacks, fixed bool
 }
 
 // sharedQuery is asked by its first sharer. Its outcome is set before done is closed, and is for all of them to read.
@@ -73,7 +73,7 @@ func (n *Namespaces) Locate(ctx context.Context, ns *clusterpb.Namespace, ref st
 		return nil, false, err
 	}
 	for {
-		t := topic{namespace: ns, ref: ref, piggybacks: !n.hadOutage(ns) && !n.seemsFixed(ns, ref)}
+		t := topic{namespace: ns, ref: ref, piggybacks: !n.hadOutage(ns), fixed: n.seemsFixed(ns, ref)}
 		q, place, err := n.shared.ask(ctx, t, file, func(ctx context.Context, q *sharedQuery) {
 			if q.held != nil {
 				q.answer, q.err = n.askResolved(ctx, ns, &q.held.query, &q.held.sent)
@@ -144,7 +144,7 @@ func (s *sharedQueries) open(t topic) (q, ahead *sharedQuery) {
 		ahead = s.last[t]
 	}
 	if !apart && t.piggybacks {
-		crowded := s.reads >= crowdedReads && len(s.last) >= crowdedTopics && q.gathering >= readBeat
+		crowded := s.reads >= crowdedReads && len(s.last) >= crowdedTopics && q.gathering >= readBeat && !t.fixed
 		if crowded && !s.expected {
 			s.expectBeat()
 		}
