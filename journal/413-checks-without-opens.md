@@ -22,6 +22,19 @@ The note is not synced: if it is lost or old, more is read. A store without one 
 
 `TestARoutineQuestionOpensNoShardAlsoAfterACleanRestart` counts 0 reads for 384 shards, where there was one for each.
 
+## Measured
+
+Twelve processes on four cores of an overloaded machine, with 32,768 stripes in one namespace, so that a store held about 24,500 shards. The files lay in memory.
+
+| | bytes read by all nodes | their CPU | time |
+| --- | --- | --- | --- |
+| `ok-to-stop` of one store, three runs | 0 to 1 MiB | 1.5 to 1.8 s | 2.4 to 3.3 s |
+| `audit --quick`, one run | 8 MiB | 2.7 s | 4.9 s |
+| `audit`, one run | 3,169 MiB | 9.2 s | 11.6 s |
+
+**The goal of 5 s for a store of 700,000 shards is missed.** That would take about 45 s of CPU, on the leaders, the gateway and the stores. Namespaces are asked side by side, and the pages of one in turn.
+To get there, no name may be sent for a layout that has a margin: each layout's row would keep a sum of names for each of its stores, and a store one for each ended lease.
+
 **What is given up.** A shard that is zeroed or cut inside its own file, with no crash, used to be found by the next restart or `ok-to-stop`. It is now found by scrubbing, a read or the full audit. Packs without a margin are still read to their ends.
 
 It meets no other feature, since the answers are the same but for that. Below level 3 nothing changes.

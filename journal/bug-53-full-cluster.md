@@ -51,3 +51,7 @@ To let `ns rm` through on a disk with no room at all, followers would have to ta
 To refuse only large deletions would pass that test and mend nothing, since the same files fill the disk when they are deleted 500 at a time. To refuse the small ones too would take away the usual cure, the deletion of a few large files.
 
 **Compactions** of other rows are not reckoned with. For a moment one took 34 of 60 MiB that were kept. With a reserve of a few MiB, one that does not fit makes the node `full` by itself.
+
+**A reserve that is allocated in advance** was weighed, and not built. If it is given up as soon as room is short, whatever is filling the disk takes it too. If it is given up only at the first `ENOSPC`, it must be kept beside the room for deleting and not within it,
+or a cluster that has filled itself would have deletions refused for a moment. Kept so, it would mend a disk that something has filled once, and would help [a voter that cannot save its starts](bug-no-room-for-starts.md) and
+[two that elect and cannot read](bug-full-voters-elect-and-cannot-read.md). The three expected failures could not show that: their disks are mocks that give nothing back when a file is removed.

@@ -22,7 +22,7 @@ func (s *site) drill(heading string, env ...string) string {
 	s.t.Helper()
 	guide, err := os.ReadFile("../../docs/operating.md")
 	must(s.t, err)
-	block := regexp.MustCompile("\n### " + heading + "\n(?s).*?```sh\n(.*?)```").FindSubmatch(guide)
+	block := regexp.MustCompile("\n###? " + heading + "\n(?s).*?```sh\n(.*?)```").FindSubmatch(guide)
 	if block == nil {
 		s.t.Fatalf("the guide has no commands under %q", heading)
 	}
