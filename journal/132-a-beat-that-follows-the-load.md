@@ -1,5 +1,7 @@
 # 132. A beat that follows the load
 
+Its rule for the beat's length is superseded by [380](380-a-beat-only-while-something-is-short.md).
+
 ## The problem
 
 Once applying allocated nothing, its profile showed that much of what was left goes by the entry: nine rows on each of three replicas, Raft's messages, a pack on three stores, and that pack's re-coding and erasure.
