@@ -63,6 +63,12 @@ It costs a request 1 ms, and now takes connections only from a strain of one hal
 
 That is 2.5% on average, which is within the noise, beside the 3 to 8% of journal 201 on quiet cores. It stays, since it now acts only where cores bound the rate. A quiet run that shows under 3% would be reason to delete it.
 
+## Stripes at once
+
+To win the bytes back, every small pack was written as a stripe, and never as copies. Two clusters of twelve nodes ran side by side on one crowded disk, for one run of 40 s at 1,050 commits a second.
+Stripes took 3.7 syncs a commit for 3.05, 25.6 messages for 19.1 and 9% more CPU, and a publish's median was 114 ms for 77. Their bytes could not be told apart on a shared device.
+Over 200 namespaces a pack holds one or two commits, so each stripe is a runt that must still be merged. The trial was three conditions in `stripeFor`, `Packer.add` and `stripeAtOnce`, and was dropped.
+
 ## What stands in the way
 
 The highest rate in memory is bound by CPU, and none of this lowers the cost of a commit on full cores. The profile of the door, the links and the gateway is flat, and what is left there is mostly system calls.

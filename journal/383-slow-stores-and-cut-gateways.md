@@ -9,7 +9,8 @@ An entry whose packs are stored also waits only a beat for the rest of its batch
 
 To write a spare shard with every pack, and take the first receipts, would cut the tail further. It would add a third to the bytes of copies, and a stripe's shards cannot stand in for each other.
 
-**Neither change has been timed**, since one machine's stores are not slow one at a time. Nor does the time-out explain the p99 of 131 ms for publishes of full blocks, which one machine does not show.
+**Neither change has been timed by itself**, since one machine's stores are not slow one at a time. With both, on separate machines whose hosts were noisier, the stage had a median of 5.0 ms and still a p99 of 27.
+Publishes of full blocks had a p99 of 228 ms there, and 131 before. The time-out does not explain that. It is near TCP's least wait before it sends again, so lost packets in the larger bursts are the next thing to count.
 
 ## A gateway that is cut one way
 
