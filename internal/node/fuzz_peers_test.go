@@ -162,10 +162,11 @@ func (s *stranger) requests() []peerRequest {
 		{kind: transport.KindReplicas + 1, message: &fleetpb.Sizes{Sizes: []*fleetpb.Size{{Namespace: s.ns.Id, Bytes: 1 << 30}}}},
 		{kind: transport.KindConsensus + 9, message: &consensuspb.Urge{Group: group}},
 		{kind: transport.KindConsensus + 10, reach: governs, message: &consensuspb.CopyStep{Header: snapshot, Pieces: 1}, body: []byte{}},
+		{kind: transport.KindMeta + 13, message: &metapb.Elections{Elections: []*metapb.Election{{Group: group, Leader: from, Former: replica}}}},
 	}...)
 }
 
-const peerRequests, backedUpGroup = 50, 5
+const peerRequests, backedUpGroup = 51, 5
 
 // backedUpEntry has a record with one empty entry, for a namespace that the yard lacks.
 func backedUpEntry() *backuppb.Parcel {

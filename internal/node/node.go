@@ -329,6 +329,7 @@ func (n *node) openParts(identity *membershippb.Identity) (membership.Parts, err
 	// The Net closes before the meta role, so that no handler runs on what has been closed.
 	defer n.onClose(func() error { parts.Net.Close(); return nil })
 	parts.Meta = route.NewClient(parts.Net, parts.Maps)
+	parts.Meta.HearElections()
 	if err := n.openWitness(parts); err != nil {
 		return parts, err
 	}

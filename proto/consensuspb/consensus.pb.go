@@ -33,7 +33,9 @@ type Batch struct {
 	// The number of the sender's start. A later one overtakes it.
 	Start uint64 `protobuf:"fixed64,75,opt,name=start,proto3" json:"start,omitempty"`
 	// Says only that the receiver's batches are dropped, since this start of its node has overtaken it.
-	LaterStart    uint64 `protobuf:"fixed64,76,opt,name=later_start,json=laterStart,proto3" json:"later_start,omitempty"`
+	LaterStart uint64 `protobuf:"fixed64,76,opt,name=later_start,json=laterStart,proto3" json:"later_start,omitempty"`
+	// When it was sent, by a clock of the sender's own. It is 0 on the lane for bulk.
+	SentMs        uint64 `protobuf:"varint,100,opt,name=sent_ms,json=sentMs,proto3" json:"sent_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -99,6 +101,13 @@ func (x *Batch) GetStart() uint64 {
 func (x *Batch) GetLaterStart() uint64 {
 	if x != nil {
 		return x.LaterStart
+	}
+	return 0
+}
+
+func (x *Batch) GetSentMs() uint64 {
+	if x != nil {
+		return x.SentMs
 	}
 	return 0
 }
@@ -2050,14 +2059,15 @@ var File_consensuspb_consensus_proto protoreflect.FileDescriptor
 
 const file_consensuspb_consensus_proto_rawDesc = "" +
 	"\n" +
-	"\x1bconsensuspb/consensus.proto\x12\x0fvarve.consensus\"\xa0\x01\n" +
+	"\x1bconsensuspb/consensus.proto\x12\x0fvarve.consensus\"\xb9\x01\n" +
 	"\x05Batch\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x124\n" +
 	"\bmessages\x18\x02 \x03(\v2\x18.varve.consensus.MessageR\bmessages\x12\x12\n" +
 	"\x04ping\x18\x03 \x01(\bR\x04ping\x12\x14\n" +
 	"\x05start\x18K \x01(\x06R\x05start\x12\x1f\n" +
 	"\vlater_start\x18L \x01(\x06R\n" +
-	"laterStart\"U\n" +
+	"laterStart\x12\x17\n" +
+	"\asent_ms\x18d \x01(\x04R\x06sentMs\"U\n" +
 	"\x05Start\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\rR\vincarnation\x12\x16\n" +

@@ -30,6 +30,7 @@ func (m *Batch) CloneVT() *Batch {
 	r.Ping = m.Ping
 	r.Start = m.Start
 	r.LaterStart = m.LaterStart
+	r.SentMs = m.SentMs
 	if rhs := m.Messages; rhs != nil {
 		tmpContainer := make([]*Message, len(rhs))
 		for k, v := range rhs {
@@ -710,6 +711,13 @@ func (m *Batch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SentMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SentMs))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.LaterStart != 0 {
 		i -= 8
@@ -2652,6 +2660,9 @@ func (m *Batch) SizeVT() (n int) {
 	if m.LaterStart != 0 {
 		n += 10
 	}
+	if m.SentMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SentMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3468,6 +3479,25 @@ func (m *Batch) UnmarshalVT(dAtA []byte) error {
 			}
 			m.LaterStart = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 100:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SentMs", wireType)
+			}
+			m.SentMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SentMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -531,6 +531,112 @@ func (x *Opinion) GetDueWork() uint64 {
 	return 0
 }
 
+// Elections tell a gateway of namespaces that the sender has begun to lead.
+type Elections struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Elections     []*Election            `protobuf:"bytes,1,rep,name=elections,proto3" json:"elections,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Elections) Reset() {
+	*x = Elections{}
+	mi := &file_metapb_meta_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Elections) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Elections) ProtoMessage() {}
+
+func (x *Elections) ProtoReflect() protoreflect.Message {
+	mi := &file_metapb_meta_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Elections.ProtoReflect.Descriptor instead.
+func (*Elections) Descriptor() ([]byte, []int) {
+	return file_metapb_meta_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Elections) GetElections() []*Election {
+	if x != nil {
+		return x.Elections
+	}
+	return nil
+}
+
+// Election names two replicas.
+type Election struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         uint64                 `protobuf:"fixed64,1,opt,name=group,proto3" json:"group,omitempty"`
+	Leader        uint64                 `protobuf:"fixed64,2,opt,name=leader,proto3" json:"leader,omitempty"`
+	Former        uint64                 `protobuf:"fixed64,3,opt,name=former,proto3" json:"former,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Election) Reset() {
+	*x = Election{}
+	mi := &file_metapb_meta_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Election) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Election) ProtoMessage() {}
+
+func (x *Election) ProtoReflect() protoreflect.Message {
+	mi := &file_metapb_meta_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Election.ProtoReflect.Descriptor instead.
+func (*Election) Descriptor() ([]byte, []int) {
+	return file_metapb_meta_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Election) GetGroup() uint64 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *Election) GetLeader() uint64 {
+	if x != nil {
+		return x.Leader
+	}
+	return 0
+}
+
+func (x *Election) GetFormer() uint64 {
+	if x != nil {
+		return x.Former
+	}
+	return 0
+}
+
 var File_metapb_meta_proto protoreflect.FileDescriptor
 
 const file_metapb_meta_proto_rawDesc = "" +
@@ -583,7 +689,13 @@ const file_metapb_meta_proto_rawDesc = "" +
 	"\aOpinion\x12\x10\n" +
 	"\x03sum\x18\x01 \x01(\x06R\x03sum\x12\x14\n" +
 	"\x05later\x18\x02 \x01(\bR\x05later\x12\x19\n" +
-	"\bdue_work\x18\x03 \x01(\x04R\adueWorkB1Z/github.com/tidewater-imaging/varve/proto/metapbb\x06proto3"
+	"\bdue_work\x18\x03 \x01(\x04R\adueWork\"?\n" +
+	"\tElections\x122\n" +
+	"\telections\x18\x01 \x03(\v2\x14.varve.meta.ElectionR\telections\"P\n" +
+	"\bElection\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\x06R\x05group\x12\x16\n" +
+	"\x06leader\x18\x02 \x01(\x06R\x06leader\x12\x16\n" +
+	"\x06former\x18\x03 \x01(\x06R\x06formerB1Z/github.com/tidewater-imaging/varve/proto/metapbb\x06proto3"
 
 var (
 	file_metapb_meta_proto_rawDescOnce sync.Once
@@ -597,7 +709,7 @@ func file_metapb_meta_proto_rawDescGZIP() []byte {
 	return file_metapb_meta_proto_rawDescData
 }
 
-var file_metapb_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_metapb_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_metapb_meta_proto_goTypes = []any{
 	(*Request)(nil),    // 0: varve.meta.Request
 	(*Reply)(nil),      // 1: varve.meta.Reply
@@ -605,13 +717,16 @@ var file_metapb_meta_proto_goTypes = []any{
 	(*Withdrawal)(nil), // 3: varve.meta.Withdrawal
 	(*Motion)(nil),     // 4: varve.meta.Motion
 	(*Opinion)(nil),    // 5: varve.meta.Opinion
+	(*Elections)(nil),  // 6: varve.meta.Elections
+	(*Election)(nil),   // 7: varve.meta.Election
 }
 var file_metapb_meta_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	7, // 0: varve.meta.Elections.elections:type_name -> varve.meta.Election
+	1, // [1:1] is the sub-list for method output_type
+	1, // [1:1] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_metapb_meta_proto_init() }
@@ -626,7 +741,7 @@ func file_metapb_meta_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_metapb_meta_proto_rawDesc), len(file_metapb_meta_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -19,6 +19,8 @@ type call struct {
 	deadline time.Time // zero if a context ends it instead
 	heard    uint64    // the remote's count when the call began
 	stays    bool      // open past its deadline, as a Pending
+	group    uint64    // that its message names, for Recall
+	pending  *Pending  // that stands for it, or nil
 	echoed   bool      // it is no call, but a message of SendEchoed
 }
 
@@ -47,7 +49,7 @@ func (n *Net) Go(to Peer, lane Lane, kind Kind, m Message, timeout time.Duration
 
 // Attempt is Go for a call that is to stay open if it is slow. After `timeout`, done's error is the *Pending that stands for it.
 func (n *Net) Attempt(to Peer, lane Lane, kind Kind, m Message, timeout time.Duration, done func(response []byte, err error)) {
-	n.start(route{to, lane}, kind, m, call{done: done, deadline: time.Now().Add(timeout), stays: true})
+	n.start(route{to, lane}, kind, m, call{done: done, deadline: time.Now().Add(timeout), stays: true, group: groupOf(m)})
 }
 
 func (n *Net) start(r route, kind Kind, m Message, c call) {
@@ -170,12 +172,15 @@ func (l *link) expireBy(deadline time.Time) {
 	}
 }
 
+// leaveOpen turns an attempt into a Pending. It needs the lock.
+func (l *link) leaveOpen(id uint64, attempt call) *Pending {
+	p, waiter := newPending(attempt.group)
+	p.link, p.id, l.calls[id] = l, id, waiter
+	return p
+}
+
 func (l *link) expire() {
-	type overdueCall struct {
-		call
-		pending *Pending
-	}
-	var overdue []overdueCall
+	var overdue []call
 	var next time.Time
 	l.mu.Lock()
 	now, silent := time.Now(), false
@@ -187,11 +192,10 @@ func (l *link) expire() {
 		switch {
 		case c.deadline.IsZero():
 		case c.stays && (silent || !c.deadline.After(now)):
-			p, waiter := newPending()
-			p.link, p.id, l.calls[id] = l, id, waiter
-			overdue = append(overdue, overdueCall{c, p})
+			c.pending = l.leaveOpen(id, c)
+			overdue = append(overdue, c)
 		case !c.deadline.After(now):
-			overdue = append(overdue, overdueCall{call: c})
+			overdue = append(overdue, c)
 			delete(l.calls, id)
 			l.outbox.noteOpen(-1)
 		case next.IsZero() || c.deadline.Before(next):
@@ -206,7 +210,7 @@ func (l *link) expire() {
 			l.suspectIfSilent(c.heard, context.DeadlineExceeded)
 			c.done(nil, c.pending)
 		} else {
-			l.abandon(c.call, context.DeadlineExceeded)
+			l.abandon(c, context.DeadlineExceeded)
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 )
 
@@ -16,6 +17,7 @@ type Pending struct {
 	link     *link
 	id       uint64
 	answered chan answer
+	recalled atomic.Bool
 }
 
 type answer struct {
@@ -23,9 +25,9 @@ type answer struct {
 	err      error
 }
 
-func newPending() (*Pending, call) {
+func newPending(group uint64) (*Pending, call) {
 	p := &Pending{answered: make(chan answer, 1)}
-	return p, call{done: func(response []byte, err error) { p.answered <- answer{response, err} }}
+	return p, call{group: group, pending: p, done: func(response []byte, err error) { p.answered <- answer{response, err} }}
 }
 
 // Error lets Attempt hand the call over in place of an error.
@@ -33,7 +35,7 @@ func (p *Pending) Error() string { return fmt.Sprintf("%v from node %v", ErrPend
 
 // Begin starts a call and never blocks. Unless a Wait sees the call end, it must be dropped.
 func (n *Net) Begin(to Peer, lane Lane, kind Kind, m Message) (*Pending, error) {
-	p, c := newPending()
+	p, c := newPending(groupOf(m))
 	var err error
 	p.link, p.id, err = n.queue(route{to, lane}, header{typ: frameCall, kind: kind}, m, c)
 	if err != nil {
@@ -43,7 +45,7 @@ func (n *Net) Begin(to Peer, lane Lane, kind Kind, m Message) (*Pending, error) 
 }
 
 // Wait returns what Call would. If ctx or the timeout ends first, the error is ErrPending, and the call can be waited for again.
-// So it is if the node becomes a suspect meanwhile.
+// So it is if the node becomes a suspect meanwhile, or the call is recalled.
 func (p *Pending) Wait(ctx context.Context, timeout time.Duration) ([]byte, error) {
 	const lookEvery = 100 * time.Millisecond
 	r, deadline := p.link.remote, time.Now().Add(timeout)
@@ -58,9 +60,13 @@ func (p *Pending) Wait(ctx context.Context, timeout time.Duration) ([]byte, erro
 		case <-ctx.Done():
 			why = ctx.Err()
 		case <-timer.C:
-			if left := time.Until(deadline); left > 0 && (suspected || !r.suspect.Load()) {
+			recalled := p.recalled.Swap(false)
+			switch left := time.Until(deadline); {
+			case recalled:
+				why = errRecalled
+			case left > 0 && (suspected || !r.suspect.Load()):
 				timer.Reset(min(left, lookEvery))
-			} else {
+			default:
 				why = context.DeadlineExceeded
 			}
 		}

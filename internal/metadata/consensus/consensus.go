@@ -99,6 +99,8 @@ type Config struct {
 	Uptime *Uptime
 	// Outage, if set, hears of Uptime in which a group could decide nothing. It runs on the loop, and must not block.
 	Outage func(group uint64, lasted time.Duration)
+	// Elected, if set, hears that a replica here leads in another's place. It runs on the loop, and must not block.
+	Elected func(group uint64, leader, former ReplicaID)
 }
 
 const (

@@ -32,9 +32,10 @@ const (
 
 // Host runs a node's replicas. Its methods are safe for concurrent use.
 type Host struct {
-	config Config
-	log    *raftlog.Log
-	db     *tables.DB
+	config   Config
+	openedAt time.Time
+	log      *raftlog.Log
+	db       *tables.DB
 
 	mu       sync.RWMutex
 	replicas map[uint64]*replica
@@ -102,6 +103,7 @@ func (c Config) withDefaults() Config {
 func newHost(config Config, blank bool) *Host {
 	h := &Host{
 		config:    config,
+		openedAt:  time.Now(),
 		replicas:  map[uint64]*replica{},
 		lives:     map[uint64]*sync.Mutex{},
 		receiving: make(chan struct{}, maxSnapshots),

@@ -30,13 +30,15 @@ const (
 )
 
 type idleness struct {
-	idle        bool
-	ticked      bool // it is in loop.awake
-	quietTicks  int  // on a leader: for how long there has been nothing to do
-	silentTicks int  // on the others: for how long no leader has been heard
-	eagerTicks  int  // for how much longer to campaign without waiting for a time-out
-	turn        succession
-	tickCommit  uint64 // the commit index a tick ago, which a follower must hold to count as caught up
+	idle          bool
+	ticked        bool // it is in loop.awake
+	quietTicks    int  // on a leader: for how long there has been nothing to do
+	silentTicks   int  // on the others: for how long no leader has been heard
+	eagerTicks    int  // for how much longer to campaign without waiting for a time-out
+	turn          succession
+	leavingTicks  int    // on a follower: for how long its leader has been too late
+	handOverTicks int    // on a leader: for how long it has tried to hand over
+	tickCommit    uint64 // the commit index a tick ago, which a follower must hold to count as caught up
 }
 
 // follower is what a leader knows of another member, beyond what Raft does.
@@ -197,6 +199,7 @@ func (r *replica) tick(now time.Time) {
 	if !r.idle && (r.leads() || r.electionClockRuns()) {
 		r.raft.Tick()
 		r.tickSuccession()
+		r.tickLateLeader()
 	}
 }
 
@@ -204,6 +207,9 @@ func (r *replica) tickFollower() {
 	r.campaignIfEager()
 	r.eagerTicks = max(r.eagerTicks-1, 0)
 	r.silentTicks++
+	if r.leader != 0 {
+		r.doubtIfSilent(r.leader, r.silentTicks)
+	}
 	if r.silentTicks == electionTicks && r.leader != 0 {
 		r.host.Suspect(r.leader.Peer().Node) // Its idle groups would else elect only once a request had waited for it in vain.
 	}
@@ -228,6 +234,8 @@ func (r *replica) tickLeader() {
 	if !slices.Equal(s.caughtUp, r.caughtUp) {
 		r.caughtUp = slices.Clone(s.caughtUp)
 	}
+	r.handOverIfDeaf()
+	r.hurryHandOver()
 	r.inStep, r.graceTicks = s.inStep, max(r.graceTicks-1, 0)
 	if !s.outOfStep {
 		r.graceTicks = 0
@@ -279,6 +287,7 @@ func (r *replica) survey() (s survey) {
 		}
 		f := r.follower(id)
 		f.silentTicks++
+		r.doubtIfSilent(id, f.silentTicks)
 		r.noteIntake(f, p)
 		s.want(r.missedAfter(f, p, first))
 		streaming := f.snapshot.cancel != nil

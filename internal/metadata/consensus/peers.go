@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"time"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tidewater-imaging/varve/internal/base/recycle"
@@ -40,6 +42,7 @@ type peer struct {
 	suspect       bool
 	start         uint64                // of the batch that is being heard
 	awaitedBy     map[*replica]struct{} // leaders that went idle without it
+	touch
 }
 
 type outbox struct {
@@ -69,6 +72,7 @@ func (l *loop) tickPeers() {
 	suspects := map[uint32]struct{}{}
 	for _, p := range l.peers {
 		p.controlBytes = 0
+		l.tickTouch(p)
 		was := p.suspect
 		p.suspect = net.Suspect(p.to.Node)
 		if p.suspect && !was {
@@ -191,7 +195,11 @@ func (l *loop) post(p *peer, lane transport.Lane, box *outbox) {
 	if len(box.messages) == 0 {
 		return
 	}
-	l.host.config.Net.Send(p.to, lane, kindBatch, l.host.newBatch(box.messages))
+	batch := l.host.newBatch(box.messages)
+	if lane == transport.Control && l.host.config.AtLevelThree() {
+		batch.SentMs = l.host.clockMs(time.Now())
+	}
+	l.host.config.Net.Send(p.to, lane, kindBatch, batch)
 	l.host.sent.Add(uint64(len(box.messages)))
 	clear(box.messages)
 	box.messages, box.bytes = box.messages[:0], 0
@@ -203,6 +211,7 @@ type arrival struct {
 	from  transport.Peer
 	batch *consensuspb.Batch
 	bytes int64
+	at    time.Time
 }
 
 // receive runs on the link's goroutine, which spares the loop the decoding.
@@ -220,7 +229,7 @@ func (h *Host) receive(from transport.Peer, request []byte, reply transport.Repl
 	// Small batches are let past a backlog of large ones, since they hold the heartbeats.
 	admitted := h.received.add(bytes, maxReceivedBatches, maxReceivedBytes) ||
 		bytes < 4<<10 && h.received.requests.Load() <= maxReceivedBatches
-	if admitted && h.inbox.add(&arrival{h, from, batch, bytes}) {
+	if admitted && h.inbox.add(&arrival{h, from, batch, bytes, time.Now()}) {
 		signal(h.inbox.wake)
 		return
 	}
@@ -230,7 +239,9 @@ func (h *Host) receive(from transport.Peer, request []byte, reply transport.Repl
 
 func (a *arrival) run() {
 	a.host.received.remove(a.bytes)
-	a.host.loop.hear(a.from, a.batch)
+	l := &a.host.loop
+	l.noteTransit(l.peer(a.from), a.batch, a.at)
+	l.hear(a.from, a.batch)
 }
 
 // hear has the batch and its messages used again, so nothing may keep them.
@@ -334,6 +345,9 @@ func (r *replica) hear(m *consensuspb.Message) {
 		if kind == raftpb.MsgPreVote && (r.waitsForNote() || r.keepsTurn(m)) {
 			return
 		}
+		if kind == raftpb.MsgPreVote || kind == raftpb.MsgVote {
+			r.giveUpLateLeader(from)
+		}
 		if vote := r.host.loop.raftMessage(m); !r.withholds(vote, start) {
 			r.step(vote)
 		}
@@ -364,6 +378,10 @@ func (r *replica) hearLeader(m *consensuspb.Message) {
 		return
 	}
 	if raftpb.MessageType(m.Type) == raftpb.MsgTimeoutNow {
+		r.drainIfStepped()
+		if r.last < m.Index {
+			return
+		}
 		r.offeredTerm = m.Term + 1
 	}
 	if m.Announcement {

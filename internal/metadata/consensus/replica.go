@@ -94,6 +94,9 @@ type replica struct {
 	graceTicks int
 	// offeredTerm is the last that a leader has asked it to take over in.
 	offeredTerm uint64
+	// abdicatedTerm is the last in which it has told another to stand, since it heard nobody.
+	abdicatedTerm uint64
+	lastLeader    ReplicaID
 	idleness
 
 	uncommitted uncommitted
@@ -324,6 +327,7 @@ func (r *replica) observe(ready *raft.Ready) {
 	led, role, term := r.leads(), r.role, r.term
 	if ready.SoftState != nil {
 		r.role, r.leader = ready.RaftState, ReplicaID(ready.Lead)
+		r.noteLeader()
 	}
 	if !raft.IsEmptyHardState(ready.HardState) {
 		r.term, r.commit = ready.GetTerm(), ready.GetCommit()

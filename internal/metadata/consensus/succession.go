@@ -34,8 +34,8 @@ func (r *replica) tickSuccession() {
 	case r.leader != 0:
 		r.turn = succession{}
 		if r.silentTicks > heartbeatTicks && r.host.loop.peer(r.leader.Peer()).suspect {
-			others := slices.DeleteFunc(slices.Clone(r.seen.Voters), func(id uint64) bool { return id == uint64(r.leader) })
-			r.turn = succession{term: r.term, ticks: firstTurnTicks + turnTicks*max(0, slices.Index(others, uint64(r.id)))}
+			place, _ := r.placeInTurn()
+			r.turn = succession{term: r.term, ticks: firstTurnTicks + turnTicks*place}
 			_ = r.raft.ForgetLeader() // It cannot fail.
 		}
 	case r.turn.ticks > 0 && r.turn.term == r.term:
@@ -45,6 +45,12 @@ func (r *replica) tickSuccession() {
 			_ = r.raft.Campaign() // It cannot fail, and does nothing on a learner.
 		}
 	}
+}
+
+// placeInTurn returns how many of its leader's followers stand before this one, and how many there are.
+func (r *replica) placeInTurn() (place, followers int) {
+	others := slices.DeleteFunc(slices.Clone(r.seen.Voters), func(id uint64) bool { return id == uint64(r.leader) })
+	return max(0, slices.Index(others, uint64(r.id))), len(others)
 }
 
 // keepsTurn hears a pre-vote, and reports whether to leave it unanswered. On a busy machine two turns can meet, and two

@@ -74,21 +74,22 @@ type Server struct {
 	maps *cluster.Cache
 	log  *slog.Logger
 
-	replicas sync.Map // group → *replica, for namespaces
-	untidy   sync.Map // of groups
-	asking   sync.Map // likewise
-	owing    sync.Map // group → uint64, for those whose staged commit has yet to write so many bytes
-	asked    chan struct{}
-	shares   *workerShares
-	looks    chan struct{} // one for each that is under way
-	prompts  chan *replica
-	agenda   agenda
-	news     lastNews
-	garbage  garbage
-	batches  *admission.Limiter
-	room     room
-	root     rootMaps
-	uptime   consensus.Uptime
+	replicas  sync.Map // group → *replica, for namespaces
+	untidy    sync.Map // of groups
+	asking    sync.Map // likewise
+	owing     sync.Map // group → uint64, for those whose staged commit has yet to write so many bytes
+	asked     chan struct{}
+	shares    *workerShares
+	looks     chan struct{} // one for each that is under way
+	prompts   chan *replica
+	elections chan *metapb.Election
+	agenda    agenda
+	news      lastNews
+	garbage   garbage
+	batches   *admission.Limiter
+	room      room
+	root      rootMaps
+	uptime    consensus.Uptime
 	// lateNode is the last whose opinion of a query was late. It is not asked first.
 	lateNode atomic.Uint32
 	// withdrawals are the removals that this node has been told of, beside its logs.
@@ -123,6 +124,7 @@ func Open(c Config) (*Server, error) {
 		prompts: make(chan *replica, maxWaitingPrompts),
 		batches: admission.NewLimiter("commits", queueDelay),
 
+		elections:   make(chan *metapb.Election, maxUntoldElections),
 		withdrawals: cmp.Or(c.Withdrawals, new(Withdrawals)),
 	}
 	s.root.wake, s.root.advanced = make(chan struct{}, 1), make(chan struct{})
@@ -131,7 +133,7 @@ func Open(c Config) (*Server, error) {
 	s.room = room{usage: c.Usage, owed: s.OwedBytes, keptBytes: uint64(min(c.ReserveBytes/4*3, maxKeptBytes)), tell: s.tellShort, closed: ctx.Done()}
 	s.backups = newBackups(c)
 	host, err := consensus.Open(consensus.Config{
-		Uptime: &s.uptime, Outage: s.stopClock, Stages: c.Stages,
+		Uptime: &s.uptime, Outage: s.stopClock, Elected: s.noteElection, Stages: c.Stages,
 		FS: c.FS, Dir: c.Dir, Net: c.Net, Log: c.Log, Tick: c.Tick, Beat: c.Beat, MaxLogBytes: c.MaxLogBytes, Open: s.openMachine,
 		KeptLogBytes: c.KeptLogBytes, SpareBytes: func() int64 { return s.room.spareBytes(c.ReserveBytes) },
 		AtLevelThree: func() bool { return c.Maps.Map().ClusterLevel() >= level.Three },
@@ -150,6 +152,7 @@ func Open(c Config) (*Server, error) {
 	s.running.Go(func() { s.dropArchived(ctx) })
 	s.running.Go(func() { s.countRest(ctx, cmp.Or(c.NameRest, defaultNameRest)) })
 	s.running.Go(func() { s.lead(ctx) })
+	s.running.Go(func() { s.tellElections(ctx) })
 	s.running.Go(func() { s.backups.Run(ctx, backedUp{host, s}) })
 	s.running.Go(s.room.keepWatch)
 	for range queryWorkers {

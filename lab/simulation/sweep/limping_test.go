@@ -3,14 +3,12 @@
 package sweep_test
 
 import (
-	"strings"
 	"testing"
 
-	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/lab/simulation/sweep"
 )
 
-// A change to the product changes what a seed does, so this may miss although the bug is there.
+// This seed once left the leader in place. A change to the product changes what it does, so consensus has a test of its own.
 func TestALeaderBehindASlowLinkHandsOver(t *testing.T) {
 	var failure string
 	_, err := sweep.Run(t.Context(), sweep.Config{
@@ -18,9 +16,7 @@ func TestALeaderBehindASlowLinkHandsOver(t *testing.T) {
 		Each: func(o sweep.Outcome, _ *sweep.Totals) { failure = o.Failure },
 	})
 	must(t, err)
-	stillLeads := strings.Contains(failure, "and still leads")
-	if failure != "" && !stillLeads {
+	if failure != "" {
 		t.Fatal(failure)
 	}
-	knownbug.ExpectSometimes(t, "slow-leader-cannot-hand-over", stillLeads, failure)
 }

@@ -33,6 +33,7 @@ type node struct {
 	conns   map[net.Conn]struct{} // accepted, and not links, which the Net closes by itself
 	broken  func(node uint32)
 	cut     bool
+	deaf    bool
 	stopped bool
 }
 
@@ -129,11 +130,18 @@ func (m *Mesh) Cut(node uint32) {
 	m.nodes[node].cut = true
 }
 
-// Heal undoes Cut.
+// Deafen is Cut for just the bytes that go to the node.
+func (m *Mesh) Deafen(node uint32) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.nodes[node].deaf = true
+}
+
+// Heal undoes Cut and Deafen.
 func (m *Mesh) Heal(node uint32) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.nodes[node].cut = false
+	m.nodes[node].cut, m.nodes[node].deaf = false, false
 	close(m.changed)
 	m.changed = make(chan struct{})
 }
@@ -184,11 +192,11 @@ func (m *Mesh) dial(ctx context.Context, from, to *node) (net.Conn, error) {
 	return &cuttableConn{Conn: conn, mesh: m, from: from, to: to, closed: make(chan struct{})}, nil
 }
 
-// awaitPath waits until neither node is cut off, and reports false if giveUp came first.
+// awaitPath waits until bytes pass from a to b, and reports false if giveUp came first.
 func (m *Mesh) awaitPath(a, b *node, giveUp <-chan struct{}) bool {
 	for {
 		m.mu.Lock()
-		open, changed := !a.cut && !b.cut, m.changed
+		open, changed := !a.cut && !b.cut && !b.deaf, m.changed
 		m.mu.Unlock()
 		if open {
 			return true
@@ -212,7 +220,7 @@ type cuttableConn struct {
 
 func (c *cuttableConn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
-	if !c.mesh.awaitPath(c.from, c.to, c.closed) {
+	if !c.mesh.awaitPath(c.to, c.from, c.closed) {
 		return 0, net.ErrClosed
 	}
 	return n, err
