@@ -72,6 +72,10 @@ This index has the main decisions that stand. The other entries are refinements,
 | Nothing waits for a beat unless the rate is high, or cores or disks are short. | [380](380-a-beat-only-while-something-is-short.md) |
 | Replicas vouch for a snapshot, and stores read while a fresh answer is confirmed. | [381](381-reads-in-fewer-round-trips.md) |
 | Slow stores are gone round early, within a budget, and jobs avoid a gateway that is cut off. | [383](383-slow-stores-and-cut-gateways.md) |
+| Commits travel in batches, on one beat for the whole cluster. | [60](60-batches-and-beats.md), [196](196-one-beat-for-the-cluster.md) |
+| A notary appends what has changed, and nobody waits for a single one. | [370](370-the-notaries-path.md) |
+| An entry is applied while it is being committed, and its writes are kept aside. | [371](371-applying-ahead.md) |
+| A leader that is lost is told from one that is overloaded, and its successor tells the gateways. | [372](372-losing-a-leader.md) |
 | Namespaces share homes. | [61](61-homes.md) |
 | Rows live in hashed pages in memory, with a redo log. | [190](190-rows-in-hashed-pages.md), [191](191-a-redo-log-of-net-changes.md) |
 | Admission follows the delay, for each access key and namespace. | [62](62-admission.md) |

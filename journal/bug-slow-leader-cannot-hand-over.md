@@ -1,9 +1,12 @@
-# A leader behind a slow link cannot hand over
+# A leader behind a slow link could not hand over
 
-Found by: simulation seed 54002644, in one run of 3,000. It is open, and has not been shown on real processes.
+Found by: simulation seed 54002644, in one run of 3,000. It was never shown on real processes.
 
-**How it shows.** A busy leader's links get a delay of 99 ms each way. It marks itself slow after 1.4 s, and tries each of its followers in turn, for a second each. Neither stands, and it still leads after 5 s, which breaks P185. Its commits go on meanwhile, in about 0.8 s each.
+**How it showed.** A busy leader's links got a delay of 99 ms each way. It marked itself slow after 1.4 s, and tried each of its followers in turn, for a second each. Neither stood, and it still led after 5 s, which breaks P185.
 
-**Cause.** Not found. Each transfer begins and ends with no word of it in the follower's log. Nobody has checked whether 57c086af does the same, since a seed takes another course there. No fix was tried.
+**Cause.** This comes from reading, since the seed takes another course now. Raft tells a successor to stand once that has acknowledged the last entry, and gives up after half a second.
+But an acknowledgement is withheld from Raft until the notaries have noted it, and that note waited for the one before. Three round trips of 198 ms are over the limit, every time.
 
-**Test.** `TestALeaderBehindASlowLinkHandsOver` replays the seed, and is expected to fail.
+**Fix.** After three ticks the leader tells a sound successor to stand as soon as it has been *sent* the last entry. The word names that entry, and counts only if the successor has it (`hurryHandOver`).
+
+**Test.** `TestALeaderWhoseRoundTripOutlastsAnElectionsTimeStillHandsOver` has a round trip of 750 ms, and its mutant is `hand-over-only-on-an-answer`.
