@@ -134,7 +134,10 @@ func (b *Backing) Count() Tally {
 	// Reads need backing too: a voter's paused process may echo for a leader that the voter's next start has passed over.
 	held := Extent{b.replica.State().Last, tally.most.Read}
 	if b.HasNotaries() {
-		held = b.heldWithoutNotes(tally.most, nobody).join(b.heldByLaterNotes())
+		held = b.backed.join(b.heldByLaterNotes())
+		if !held.covers(tally.most) && !b.votersAreTooFew() {
+			held = held.join(b.heldWithoutNotes(tally.most, nobody))
+		}
 	}
 	if !held.covers(b.noting) && b.isNoted(nobody) {
 		held = held.join(b.noting)
