@@ -24,7 +24,7 @@ func TestAResultIsCheckedBeforeAnyFollowerHasHeardOfItsCommit(t *testing.T) {
 		s.deliver(func(l letter) bool { return l.message.Commit <= before })
 		must(t, <-s.beginChecked(leader))
 		if s.status(a, 1).Applied != before || s.status(b, 1).Applied != before {
-			t.Fatal("a follower has heard of the commit")
+			t.Fatalf("the followers had entry %d, and now %v and %v", before, s.status(a, 1), s.status(b, 1))
 		}
 		s.deliverAll()
 		s.verify(1, 1, 2, 3)
