@@ -11,7 +11,7 @@ import (
 
 // newCheckedStage returns a group whose machines all give the same sums, its leader, and its followers.
 func newCheckedStage(t *testing.T) (s *stage, leader, a, b int) {
-	s = newStage(t, 3, Config{Beat: time.Millisecond, Tick: defaultTick}, 1, 2, 3)
+	s = newStage(t, 3, Config{Beat: time.Millisecond, Tick: defaultTick, AtLevelThree: always}, 1, 2, 3)
 	for _, node := range s.nodes[1:] {
 		node.sum.Store(1)
 	}

@@ -197,7 +197,9 @@ func (r *replica) tick(now time.Time) {
 		r.tickFollower()
 	}
 	if !r.idle && (r.leads() || r.electionClockRuns()) {
-		r.raft.Tick()
+		if !r.awaitsItsTurn() {
+			r.raft.Tick()
+		}
 		r.tickSuccession()
 		r.tickLateLeader()
 	}

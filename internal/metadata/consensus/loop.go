@@ -179,13 +179,13 @@ func (l *loop) tick() {
 	l.outbox.Tick()
 	l.tickUptime()
 	l.tickDisk()
+	l.tickPeers()
 	now := time.Now()
 	for r := range l.awake {
 		r.do(func() { r.tick(now) })
 	}
 	l.host.stretch.tickedAt.Store(&now)
 	l.host.inbox.beat.queueDelay.Store(int64(l.queue.Delay(now)))
-	l.tickPeers()
 	l.late.tick(l.ticks, l.outbox.TakeNeedless())
 	l.saveCommits()
 	l.incoming = incoming{} // It keeps entries alive.

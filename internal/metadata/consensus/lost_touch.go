@@ -123,7 +123,7 @@ func (r *replica) giveUpLateLeader(candidate ReplicaID) {
 func (r *replica) handOverIfDeaf() {
 	hears := func(id ReplicaID) bool {
 		f := r.followers[id]
-		return f == nil || f.silentTicks < electionTicks || !r.host.config.Net.Suspect(id.Peer().Node)
+		return f == nil || f.silentTicks < electionTicks || !r.host.loop.peer(id.Peer()).suspect
 	}
 	if r.abdicatedTerm == r.term || r.isMajority(hears) {
 		return

@@ -25,7 +25,7 @@ type busyNode struct {
 
 func onBusyNode(t *testing.T, play func(b *busyNode)) {
 	synctest.Test(t, func(t *testing.T) {
-		b := &busyNode{cluster: newClusterOn(t, transporttest.InMemory(t, 3), 3, Config{Tick: defaultTick, Beat: time.Millisecond})}
+		b := &busyNode{cluster: newClusterOn(t, transporttest.InMemory(t, 3), 3, Config{Tick: defaultTick, Beat: time.Millisecond, AtLevelThree: always})}
 		var running sync.WaitGroup
 		over := make(chan struct{})
 		defer running.Wait()

@@ -29,7 +29,7 @@ func upTo(last int) (nodes []int) {
 }
 
 func newStageOfOffices(t *testing.T, voters, nodes int) strictStage {
-	s := strictStage{newStage(t, nodes, Config{}, upTo(voters)...), map[int]*office{}}
+	s := strictStage{newStage(t, nodes, Config{AtLevelThree: always}, upTo(voters)...), map[int]*office{}}
 	for _, n := range upTo(nodes) {
 		s.offices[n] = s.openOffice(n)
 	}

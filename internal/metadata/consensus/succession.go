@@ -33,7 +33,7 @@ func (r *replica) tickSuccession() {
 		r.turn = succession{}
 	case r.leader != 0:
 		r.turn = succession{}
-		if r.silentTicks > heartbeatTicks && r.host.loop.peer(r.leader.Peer()).suspect {
+		if r.missesItsLeader() {
 			place, _ := r.placeInTurn()
 			r.turn = succession{term: r.term, ticks: firstTurnTicks + turnTicks*place}
 			_ = r.raft.ForgetLeader() // It cannot fail.
@@ -45,6 +45,15 @@ func (r *replica) tickSuccession() {
 			_ = r.raft.Campaign() // It cannot fail, and does nothing on a learner.
 		}
 	}
+}
+
+func (r *replica) missesItsLeader() bool {
+	return r.leader != 0 && r.silentTicks > heartbeatTicks && r.host.loop.peer(r.leader.Peer()).suspect
+}
+
+// awaitsItsTurn stops Raft's own clock, which could run out just in another's turn, and split the vote.
+func (r *replica) awaitsItsTurn() bool {
+	return r.role == raft.StateFollower && (r.missesItsLeader() || r.turn.ticks > 0 && r.turn.term == r.term)
 }
 
 // placeInTurn returns how many of its leader's followers stand before this one, and how many there are.
