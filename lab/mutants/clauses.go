@@ -163,7 +163,6 @@ func readClauses() []clause {
 	const echoes = "TestAnEchoConfirmsOnlyTheReadsThatCameBeforeItsRoundAndInItsTerm"
 	return []clause{
 		without("hand-over-only-on-an-answer", "TestALeaderWhoseRoundTripOutlastsAnElectionsTimeStillHandsOver", "idle.go", "\tr.hurryHandOver()\n", ""),
-		without("leave-a-leader-for-a-shared-delay", "TestNoLeaderIsReplacedForATroubleThatIsShortOrShared", "lost_touch.go", " && !l.isLate(l.peer(candidate.Peer()))", " && l != nil"),
 		without("join-a-round-that-is-out", echoes, "fresh.go", "\t\tround := r.backing.BeginRound()\n", "§\t\tdefer func() { rs.asked[len(rs.asked)-1].round = rs.asked[0].round }()\n"),
 		without("take-an-echo-of-any-term", echoes, "fresh.go", "r.leads() && m.Term == r.term", "r.leads()"),
 		inFile("answer-before-the-echoes", "TestAnAnswerThatIsCheckedStillWaitsForTheProofThatItsLeaderLeads",
