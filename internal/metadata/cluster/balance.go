@@ -98,7 +98,7 @@ func bytesAbove(stores []*clusterpb.Node, fullness float64) (bytes uint64) {
 type Move struct{ From, To *clusterpb.Node }
 
 // Rebalance returns the moves of a pack's shards that would make the disks more even, or none. That is one move within a cell, or else
-// all the shards to a copyset of an emptier cell. The pack then survives whatever it does now. Only usable stores take a shard.
+// all the shards to a copyset of an emptier cell. After each of them the pack survives whatever it does now. Only usable stores take a shard.
 func (m *Map) Rebalance(pack *blockpb.Pack, usable func(node uint32) bool) []Move {
 	r := rebalancing{m: m, scheme: pack.GetScheme(), shardBytes: uint64(block.ShardBytes(pack.GetScheme(), int(pack.Size))), usable: usable}
 	for _, shard := range pack.Shards {
@@ -225,9 +225,16 @@ func (r *rebalancing) canTakeAll(set []*clusterpb.Node, fullerThanAll float64) b
 	return mostInAZone(set) <= r.perZone && !slices.ContainsFunc(set, unfit)
 }
 
+// movesTo has each store relieve one of its own machine or zone, if one is left. So the pack may stop after any of the moves.
 func (r *rebalancing) movesTo(set []*clusterpb.Node) (moves []Move) {
-	for i, from := range r.holders {
-		moves = append(moves, Move{from, set[i]})
+	left := slices.Clone(r.holders)
+	for _, to := range set {
+		place := slices.IndexFunc(left, func(from *clusterpb.Node) bool { return SameMachine(from, to) })
+		if place < 0 {
+			place = max(0, slices.IndexFunc(left, func(from *clusterpb.Node) bool { return from.Zone == to.Zone }))
+		}
+		moves = append(moves, Move{left[place], to})
+		left = slices.Delete(left, place, place+1)
 	}
 	return moves
 }

@@ -122,6 +122,7 @@ func (f *farm) balance() (moved int) {
 			for _, pack := range layouts[key] {
 				for _, move := range f.m.Rebalance(pack, func(uint32) bool { return true }) {
 					f.move(pack, move.From.Id, move.To.Id)
+					f.wantAllowedOn(pack, move.To)
 					f.report()
 					moved++
 				}
@@ -132,6 +133,18 @@ func (f *farm) balance() (moved int) {
 		}
 	}
 	return moved
+}
+
+// wantAllowedOn follows each move, since a pack may stay half way to another cell.
+func (f *farm) wantAllowedOn(pack *blockpb.Pack, store *clusterpb.Node) {
+	f.t.Helper()
+	var holders []*clusterpb.Node
+	for _, shard := range pack.Shards {
+		holders = append(holders, f.m.Node(shard.Node))
+	}
+	if !fits(store, holders, slices.Index(holders, f.m.Node(store.Id)), 3) {
+		f.t.Fatalf("on its way a pack lies on %v", holders)
+	}
 }
 
 func (f *farm) wantEvenAndSafe() {

@@ -135,13 +135,7 @@ func (b *balancer) moveLayout(ctx context.Context, group uint64, layout *pb.Need
 			pause(ctx, pollInterval)
 			continue
 		}
-		c := &batch{planner: b.planner, group: group, rank: blocks.RankBalance}
-		for _, need := range page.Needs {
-			c.enlistMoves(need, moves)
-		}
-		c.run(ctx)
-		b.Log.Debug("balanced", "namespace", b.namespace(group).GetName(), "packs", c.tally.made, "postponed", c.tally.postponed, "error", c.tally.cause)
-		if c.tally.made == 0 {
+		if !b.moveInSteps(ctx, group, page.Needs, moves) {
 			return
 		}
 		b.moved.Store(true)

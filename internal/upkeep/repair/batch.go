@@ -40,7 +40,9 @@ type batch struct {
 	shunned []uint32
 	// unread has the needs that are lost and could not be rebuilt.
 	unread []*pb.Need
-	tally  tally
+	// entered has the jobs whose shards the rows have taken in.
+	entered []*repairpb.Job
+	tally   tally
 }
 
 type task struct {
@@ -279,6 +281,7 @@ func (c *batch) replace(ctx context.Context, stored []*task) error {
 			continue
 		}
 		c.tally.made++
+		c.entered = append(c.entered, stored[i].job)
 		c.tellLeaving(stored[i].job)
 		c.repairedShards.Add(uint64(len(stored[i].job.Places)))
 		c.repairedBytes.Add(shardBytesOf(stored[i].job))

@@ -1,0 +1,17 @@
+# Balancing gave up every shard of a pack for ones that nobody had read
+
+Fixed. Found by: an independent tester (a model), by reading the balancer against rule 6.
+
+**How it shows.** Between cells, and after a cell's split, one entry replaced all the shards of a sound pack on their receipts alone. A round holds receipts for seconds, and the log hears of a loss late.
+If the new stores lost the shards in that time, the file read as `damaged`, and collection erased the old shards, whose stores had never failed.
+
+**Cause.** A replacement keeps no previous copy. Repair needs none, since it replaces what is lost anyway. The balancer took that path for a whole pack, which is `NO_PREVIOUS_COPY` in `model/previous.pml`.
+
+**Fix.** An entry moves no more shards than the pack can lose. Their new stores read them after that entry, and only then do the next ones move. What they lack is reported, and the move ends there.
+Each new store relieves an old one of its own zone, so the pack may stop at any step. The log and the gate are unchanged.
+
+**Cost.** A 6+3 stripe takes three entries in place of one, and six of its shards are read once more. That was not timed. A move that is interrupted leaves its packs in two cells, as a split does.
+
+**What is left.** A drain still replaces in one entry all of a pack's shards that lie on draining nodes. That is more than the pack can lose only if an operator drains so many of its machines at once.
+
+**Test.** `TestAPackOutlastsNewStoresThatLoseWhatBalancingSendsThem`. The mutants `move-all-shards-at-once`, which is the code as it was, and `move-on-from-unread-shards` fail it.
