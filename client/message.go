@@ -22,7 +22,7 @@ type message struct {
 
 // fields has room for all the headers that a request can have.
 type fields struct {
-	room  [8]field
+	room  [9]field
 	count int
 }
 
@@ -50,7 +50,11 @@ func (fs *fields) addUsual(ctx context.Context, method string) {
 
 // ask sends a request to the API, and returns once the head of its answer has come.
 func (w *watchdog) ask(m *message) (*incoming, error) {
-	if m.fields.addUsual(w.parent, m.method); w.asksProcessing {
+	m.fields.addUsual(w.parent, m.method)
+	if m.path == "/v1/List" || m.path == "/v1/Diff" {
+		m.fields.add(varvepb.HeaderKnows, varvepb.KnowsFolders)
+	}
+	if w.asksProcessing {
 		m.fields.add("Prefer", varvepb.PreferProcessing)
 		m.fields.add(varvepb.HeaderDirect, "trailers")
 	}

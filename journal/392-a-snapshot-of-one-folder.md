@@ -29,7 +29,7 @@ It keeps no traces and no tombstones, which would cost rows for the whole namesp
 | quotas, a full disk, backup and recovery | As for any snapshot. |
 | limited access keys, S3 | They read through the same `Tree`. A version ID in its bucket is looked for only in the snapshot. |
 | mirrors | See below. |
-| a mixed cluster | It needs level 3. 120cca21's clients read it by its name. Their `sync --delete` from the top takes the other paths for deleted. |
+| a mixed cluster | It needs level 3. 120cca21's clients read it by its name. They, and S3 tools, [may list only within the folder](bug-folder-snapshot-passes-for-whole.md). |
 
 **Not built: a mirror of a snapshot whose version has expired.** The feed gives whole versions, each as its difference from the last. A skip to
 the folder alone would leave the mirror with a head that is wrong outside the folder, and the next skip would have to bring files that were

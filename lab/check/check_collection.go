@@ -69,6 +69,10 @@ func (c *checker) checkLog(call *Call) {
 	next := call.Pin
 	for _, entry := range call.Files {
 		if c.Thins && entry.Version < next && c.mayHaveExpired(next, call.End) {
+			if c.keepsBetween(entry.Version, next) {
+				c.breach(trueHistory, fmt.Sprintf("a log leaves out a version that thinning keeps, between %d and %d", entry.Version, next), call)
+				return
+			}
 			next = entry.Version // Behind retention it goes on with the versions that are kept.
 		}
 		if next == 0 || entry != (File{Path: c.authors[next].message(), Version: next}) {

@@ -137,6 +137,7 @@ func (d rawDoor) exchange(ctx context.Context, method, path string, body []byte,
 	if value != "" {
 		request.Header.Set(header, value)
 	}
+	request.Header.Set(varvepb.HeaderKnows, varvepb.KnowsFolders)
 	response, err := d.transport.RoundTrip(request)
 	if err != nil {
 		return nil, nil, err

@@ -110,6 +110,11 @@ func (h *History) isKept(version uint64) bool {
 	return h.Thinned != nil && slices.Contains(h.Thinned.Kept, version)
 }
 
+// keepsBetween reports whether thinning keeps a version after one, and up to another.
+func (h *History) keepsBetween(after, upTo uint64) bool {
+	return h.Thinned != nil && slices.ContainsFunc(h.Thinned.Kept, func(kept uint64) bool { return after < kept && kept <= upTo })
+}
+
 // checkThinned wants a version behind retention kept just if the next was made in another hour.
 func (c *checker) checkThinned() {
 	if c.Thinned == nil {

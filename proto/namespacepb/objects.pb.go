@@ -742,8 +742,8 @@ type Listing struct {
 	Began uint64 `protobuf:"varint,120,opt,name=began,proto3" json:"began,omitempty"`
 	// In place of the parts, once they have become an object.
 	Completed *Completion `protobuf:"bytes,110,opt,name=completed,proto3" json:"completed,omitempty"`
-	// As in a Located.
-	OnlyFolder    bool `protobuf:"varint,121,opt,name=only_folder,json=onlyFolder,proto3" json:"only_folder,omitempty"`
+	// Set if the ref is a snapshot of only this folder.
+	Folder        string `protobuf:"bytes,121,opt,name=folder,proto3" json:"folder,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -834,11 +834,11 @@ func (x *Listing) GetCompleted() *Completion {
 	return nil
 }
 
-func (x *Listing) GetOnlyFolder() bool {
+func (x *Listing) GetFolder() string {
 	if x != nil {
-		return x.OnlyFolder
+		return x.Folder
 	}
-	return false
+	return ""
 }
 
 type Listed struct {
@@ -986,7 +986,7 @@ const file_namespacepb_objects_proto_rawDesc = "" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12\x1b\n" +
 	"\tafter_ref\x18\x03 \x01(\tR\bafterRef\x12\x14\n" +
-	"\x05limit\x18\x04 \x01(\rR\x05limit\"\xbe\x02\n" +
+	"\x05limit\x18\x04 \x01(\rR\x05limit\"\xb5\x02\n" +
 	"\aListing\x121\n" +
 	"\aentries\x18\x01 \x03(\v2\x17.varve.namespace.ListedR\aentries\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04more\x12\x14\n" +
@@ -995,9 +995,8 @@ const file_namespacepb_objects_proto_rawDesc = "" +
 	"\x02at\x18\x05 \x01(\x04R\x02at\x12/\n" +
 	"\x06upload\x18\x06 \x01(\v2\x17.varve.namespace.UploadR\x06upload\x12\x14\n" +
 	"\x05began\x18x \x01(\x04R\x05began\x129\n" +
-	"\tcompleted\x18n \x01(\v2\x1b.varve.namespace.CompletionR\tcompleted\x12\x1f\n" +
-	"\vonly_folder\x18y \x01(\bR\n" +
-	"onlyFolder\"\xf1\x01\n" +
+	"\tcompleted\x18n \x01(\v2\x1b.varve.namespace.CompletionR\tcompleted\x12\x16\n" +
+	"\x06folder\x18y \x01(\tR\x06folder\"\xf1\x01\n" +
 	"\x06Listed\x12\"\n" +
 	"\x04file\x18\x01 \x01(\v2\x0e.varve.v1.FileR\x04file\x12/\n" +
 	"\x06object\x18\x02 \x01(\v2\x17.varve.namespace.ObjectR\x06object\x12*\n" +

@@ -210,7 +210,7 @@ func (m *Listing) CloneVT() *Listing {
 	r.Upload = m.Upload.CloneVT()
 	r.Began = m.Began
 	r.Completed = m.Completed.CloneVT()
-	r.OnlyFolder = m.OnlyFolder
+	r.Folder = m.Folder
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([]*Listed, len(rhs))
 		for k, v := range rhs {
@@ -828,17 +828,14 @@ func (m *Listing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.OnlyFolder {
-		i--
-		if m.OnlyFolder {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
+	if len(m.Folder) > 0 {
+		i -= len(m.Folder)
+		copy(dAtA[i:], m.Folder)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Folder)))
 		i--
 		dAtA[i] = 0x7
 		i--
-		dAtA[i] = 0xc8
+		dAtA[i] = 0xca
 	}
 	if m.Began != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Began))
@@ -1286,8 +1283,9 @@ func (m *Listing) SizeVT() (n int) {
 	if m.Began != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Began))
 	}
-	if m.OnlyFolder {
-		n += 3
+	l = len(m.Folder)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2967,10 +2965,10 @@ func (m *Listing) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 		case 121:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field OnlyFolder", wireType)
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Folder", wireType)
 			}
-			var v int
+			var stringLen uint64
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2980,12 +2978,24 @@ func (m *Listing) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				stringLen |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.OnlyFolder = bool(v != 0)
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Folder = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -39,6 +39,10 @@ const HeaderCluster = "Varve-Cluster"
 // It may also list branches, as NAME@BRANCH=ID. A write to such a name is then not_found unless that very branch is open.
 const HeaderNamespace = "Varve-Namespace"
 
+// HeaderKnows, with the value KnowsFolders, says that the client takes no path outside a folder's snapshot for deleted. Without it,
+// a List or a Diff of such a snapshot is refused unless it keeps within the folder. It is no field, which an older gateway would refuse.
+const HeaderKnows, KnowsFolders = "Varve-Knows", "folder-snapshots"
+
 // HeaderBusy is in the replies of a gateway whose answers are late, and keep coming. A second attempt elsewhere would only add to the queue.
 const HeaderBusy = "Varve-Busy"
 

@@ -8465,6 +8465,8 @@ type DiffResponse struct {
 	Contested []*Contested `protobuf:"bytes,5,rep,name=contested,proto3" json:"contested,omitempty"`
 	// There may be more, since they are over 10,000, or take over 5 s to find, or the cluster's upgrade is not finished.
 	MoreContested bool `protobuf:"varint,6,opt,name=more_contested,json=moreContested,proto3" json:"more_contested,omitempty"`
+	// Set if a ref is a snapshot of only this folder. Nothing outside that has been compared.
+	Folder        string `protobuf:"bytes,120,opt,name=folder,proto3" json:"folder,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -8539,6 +8541,13 @@ func (x *DiffResponse) GetMoreContested() bool {
 		return x.MoreContested
 	}
 	return false
+}
+
+func (x *DiffResponse) GetFolder() string {
+	if x != nil {
+		return x.Folder
+	}
+	return ""
 }
 
 // Contested is a path that a merge would list as a conflict.
@@ -12977,7 +12986,7 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\x06prefix\x18\x04 \x01(\tR\x06prefix\x12\x12\n" +
 	"\x04from\x18\x05 \x01(\fR\x04from\x12\x14\n" +
 	"\x05limit\x18\x06 \x01(\rR\x05limit\x12\x1c\n" +
-	"\tcontested\x18\a \x01(\bR\tcontested\"\xf6\x01\n" +
+	"\tcontested\x18\a \x01(\bR\tcontested\"\x8e\x02\n" +
 	"\fDiffResponse\x126\n" +
 	"\vdifferences\x18\x01 \x03(\v2\x14.varve.v1.DifferenceR\vdifferences\x12!\n" +
 	"\ffrom_version\x18\x02 \x01(\x04R\vfromVersion\x12\x1d\n" +
@@ -12985,7 +12994,8 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"to_version\x18\x03 \x01(\x04R\ttoVersion\x12\x12\n" +
 	"\x04next\x18\x04 \x01(\fR\x04next\x121\n" +
 	"\tcontested\x18\x05 \x03(\v2\x13.varve.v1.ContestedR\tcontested\x12%\n" +
-	"\x0emore_contested\x18\x06 \x01(\bR\rmoreContested\"S\n" +
+	"\x0emore_contested\x18\x06 \x01(\bR\rmoreContested\x12\x16\n" +
+	"\x06folder\x18x \x01(\tR\x06folder\"S\n" +
 	"\tContested\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x18\n" +

@@ -2856,6 +2856,7 @@ func (m *DiffResponse) CloneVT() *DiffResponse {
 	r.FromVersion = m.FromVersion
 	r.ToVersion = m.ToVersion
 	r.MoreContested = m.MoreContested
+	r.Folder = m.Folder
 	if rhs := m.Differences; rhs != nil {
 		tmpContainer := make([]*Difference, len(rhs))
 		for k, v := range rhs {
@@ -11817,6 +11818,15 @@ func (m *DiffResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Folder) > 0 {
+		i -= len(m.Folder)
+		copy(dAtA[i:], m.Folder)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Folder)))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc2
+	}
 	if m.MoreContested {
 		i--
 		if m.MoreContested {
@@ -18422,6 +18432,10 @@ func (m *DiffResponse) SizeVT() (n int) {
 	}
 	if m.MoreContested {
 		n += 2
+	}
+	l = len(m.Folder)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -39264,6 +39278,38 @@ func (m *DiffResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MoreContested = bool(v != 0)
+		case 120:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Folder", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Folder = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -69,8 +69,13 @@ func prefixReader(ctx context.Context, c access.Caller, namespace, ref string, p
 
 func (d *door) list(ctx context.Context, c access.Caller, r *varvepb.ListRequest) (*varvepb.ListResponse, error) {
 	page, err := d.gateway.Reads.List(ctx, r)
-	if err != nil || len(r.Paths) == 0 || c.Allows(access.ToRead(r.Namespace, r.Ref, "")) {
-		return page, err
+	switch {
+	case err != nil:
+		return nil, err
+	case len(r.Paths) == 0:
+		return page, checkUnderstood(ctx, page.GetFolder(), r.Prefix)
+	case c.Allows(access.ToRead(r.Namespace, r.Ref, "")):
+		return page, nil
 	}
 	page = page.CloneVT()
 	page.Files = slices.DeleteFunc(page.Files, func(f *varvepb.File) bool { return !c.Allows(access.ToRead(r.Namespace, r.Ref, f.Path)) })
@@ -105,14 +110,19 @@ func diffReader(ctx context.Context, c access.Caller, r *varvepb.DiffRequest) er
 }
 
 func (d *door) diff(ctx context.Context, c access.Caller, r *varvepb.DiffRequest) (*varvepb.DiffResponse, error) {
-	if c.Sees(r.Namespace) && c.Allows(access.ToRead(r.Namespace, r.FromRef, "")) && c.Allows(access.ToRead(r.Namespace, r.ToRef, "")) {
-		return d.gateway.Reads.Diff(ctx, r)
-	}
 	page, err := d.gateway.Reads.Diff(ctx, r)
+	if err == nil {
+		err = checkUnderstood(ctx, page.GetFolder(), r.Prefix)
+	}
 	if err != nil {
 		return nil, err
 	}
-	shown := &varvepb.DiffResponse{Differences: page.GetDifferences(), FromVersion: page.GetFromVersion(), ToVersion: page.GetToVersion(), Next: page.GetNext()}
+	if c.Sees(r.Namespace) && c.Allows(access.ToRead(r.Namespace, r.FromRef, "")) && c.Allows(access.ToRead(r.Namespace, r.ToRef, "")) {
+		return page, nil
+	}
+	shown := &varvepb.DiffResponse{
+		Differences: page.GetDifferences(), FromVersion: page.GetFromVersion(), ToVersion: page.GetToVersion(), Next: page.GetNext(), Folder: page.GetFolder(),
+	}
 	for _, contested := range page.GetContested() {
 		if strings.HasPrefix(contested.Path, r.Prefix) {
 			shown.Contested = append(shown.Contested, contested)

@@ -27,7 +27,7 @@ func withCaller(r *http.Request, caller access.Caller) (context.Context, error) 
 		}
 		same.IDs[name] = id
 	}
-	return bind.WithSame(caller.Context(r.Context()), same), nil
+	return bind.WithSame(caller.Context(withKnown(r)), same), nil
 }
 
 // nameFound says which namespace a request has been answered from.

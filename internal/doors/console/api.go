@@ -22,6 +22,7 @@ func (v *visit) request(method, path string, body []byte) *http.Request {
 	r.URL.Path = "/v1/" + path
 	r.Header.Set("Content-Type", varvepb.ContentType)
 	r.Header.Set("Accept", varvepb.ContentType)
+	r.Header.Set(varvepb.HeaderKnows, varvepb.KnowsFolders)
 	if v.namespaceID != "" {
 		r.Header.Set(varvepb.HeaderNamespace, v.Namespace+"="+v.namespaceID)
 	}

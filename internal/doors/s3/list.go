@@ -59,6 +59,9 @@ func (r *request) fill(l *listing, from *pb.Listing, versions bool) error {
 		} else if err != nil {
 			return err
 		}
+		if !strings.HasPrefix(l.prefix, page.Folder) { // A tool that syncs would delete all that the listing lacks.
+			return refusal(http.StatusForbidden, "AccessDenied", "%s is a snapshot of only the folder %q; list that", r.bucket, page.Folder)
+		}
 		for _, entry := range page.Entries {
 			if err := l.check(entry.File.Path); err != nil {
 				return err

@@ -200,7 +200,7 @@ func (r *request) checkReached(a read.Address, version uint64) (onlyFolder bool,
 	if err == nil && version > page.At {
 		return false, s3err.GetNoSuchVersionErr(a.Path, r.versionID(version))
 	}
-	return page.GetOnlyFolder(), err
+	return page.GetFolder() != "", err
 }
 
 func (r *request) listVersions() error {

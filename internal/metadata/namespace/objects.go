@@ -117,7 +117,7 @@ func listObjects(t tree.Tree, q *pb.ListObjects) (*pb.Listing, error) {
 	if err := cmp.Or(names.CheckPrefix(q.GetPrefix()), names.CheckPrefix(q.GetAfter()), names.CheckPrefix(q.GetDelimiter())); err != nil {
 		return nil, err
 	}
-	page := objectPage{&pb.Listing{At: t.Version, OnlyFolder: t.Folder != "", After: q.After, AfterVersion: q.AfterVersion}, q, min(max(1, int(q.Limit)), maxPageObjects)}
+	page := objectPage{&pb.Listing{At: t.Version, Folder: t.Folder, After: q.After, AfterVersion: q.AfterVersion}, q, min(max(1, int(q.Limit)), maxPageObjects)}
 	from := q.After
 	if folder := RollUp(q.After, q.Prefix, q.Delimiter); folder != "" && folder == q.After {
 		from = string(tables.After([]byte(folder)))

@@ -29,7 +29,7 @@ class Transport:
         self.gateways = Gateways(config)
         self._config = config
         self._idle: defaultdict[str, deque[Connection]] = defaultdict(deque)
-        self._headers = {"User-Agent": "varve-python"}
+        self._headers = {"User-Agent": "varve-python", "Varve-Knows": "folder-snapshots"}
         if config.cluster_id:
             self._headers[_CLUSTER] = config.cluster_id
         if config.access_key or config.secret_key:

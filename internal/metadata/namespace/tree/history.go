@@ -162,6 +162,10 @@ func (t Tree) Diff(before Tree, q *pb.Diff) (*varvepb.DiffResponse, error) {
 		return nil, err
 	}
 	page, limit := &varvepb.DiffResponse{FromVersion: before.Version, ToVersion: t.Version}, PageFiles(q.GetLimit())
+	page.Folder = cmp.Or(t.Folder, before.Folder)
+	if !strings.HasPrefix(prefix, before.Folder) { // Of two, it names one that the prefix reaches beyond.
+		page.Folder = before.Folder
+	}
 	Compare(before, t, prefix, from, func(path string, a, b *pb.File) bool {
 		same := SameContent(timeless(a), timeless(b)) || IsMarker(path)
 		if !same && len(page.Differences) == limit || schema.PageIsSpent(t.Rows) && path != from {

@@ -1,0 +1,14 @@
+# A folder's snapshot passed for a whole tree
+
+**How it showed.** By review. `varve sync --delete varve://tiles@cited DIR` of 120cca21 deleted every local file outside the snapshot's folder.
+Any S3 tool that syncs a bucket would have done the same.
+
+**Cause.** A listing from the top gave the folder's files, and said so only in a field that those clients do not know.
+
+**Fix.** The doors refuse a listing or a diff that reaches beyond the folder. A client of the API lifts that by the header `Varve-Knows`. A field
+of the request would not do, since older gateways refuse fields that they do not know. S3 has no such way, and answers `AccessDenied`, as it does
+for a key that is limited to a prefix. Tools take a 404 for an empty folder.
+
+**Test.** `TestAClientThatKnowsNoFoldersSnapshotsIsNotShownOneAsAWholeTree`.
+
+**Cost.** An S3 browser cannot walk down to the folder from the top of the bucket.
