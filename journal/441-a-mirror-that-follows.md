@@ -19,7 +19,7 @@ Both this hold and the mirror's own only put expiry off, which `model/history.pm
 
 | after versions have expired all the same | verdict |
 | --- | --- |
-| Skip, as a first copy does. | It loses history that only the mirror has. It is done only where the mirror's own retention is no longer than the source's. |
+| Skip, as a first copy does. | It loses history that only the mirror has. It is done only where the mirror's own retention [would have let that go](bug-skip-trusts-a-raised-retention.md). |
 | Leave a gap, as a recovery does. | It would lose nothing and need no operator, and is the better end. But files' versions would lie within the gap, which logs, the feed and expiry do not expect, and gaps are a list in the header. It was not built. |
 | **Stop, and say so.** | No confirmed data is lost, which comes before needing no operator. |
 

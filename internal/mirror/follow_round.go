@@ -201,22 +201,3 @@ func (s *site) backedUp(ctx context.Context) (*pb.FeedPosition, error) {
 	}
 	return page.Position, err
 }
-
-// checkSkip refuses to go on past versions that the source has let expire, if that would cost the mirror history which its owner
-// keeps: a skip lets all before it expire here too.
-func (j *job) checkSkip(source, mirror *pb.Namespace) error {
-	if mirror.Mirror.GetFollowing().GetLevelUnixMs() == 0 || mirror.Head == mirror.GetOrigin() {
-		return nil
-	}
-	ours, theirs := mirror.Settings, source.Settings
-	keepsAll := ours.GetKeepVersions() == 0 && ours.GetKeepForMs() == 0
-	sourceKeepsAll := theirs.GetKeepVersions() == 0 && theirs.GetKeepForMs() == 0
-	keepsNoMore := sourceKeepsAll || ours.GetKeepVersions() <= max(1, theirs.GetKeepVersions()) && ours.GetKeepForMs() <= theirs.GetKeepForMs()
-	thinsAsMuch := sourceKeepsAll || ours.GetKeepHourlyMs() <= theirs.GetKeepHourlyMs() && ours.GetKeepDailyMs() <= theirs.GetKeepDailyMs()
-	if !keepsAll && keepsNoMore && thinsAsMuch {
-		return nil
-	}
-	return halt{errs.New(errs.Conflict, "the source's versions after %[1]d expired before they were brought, and to go on past them, the mirror would have to let go of "+
-		"all up to there that no snapshot keeps. Allow that with `varve ns set %[2]s --keep-versions 1 --keep-for 0`, and set its retention back once it has caught up. "+
-		"Or keep it as it is, and make another mirror", mirror.Head, j.Name)}
-}

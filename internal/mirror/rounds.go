@@ -89,7 +89,7 @@ func (p *pass) round(ctx context.Context) error {
 	}
 	t, err := p.resume(ctx, source, mirror)
 	if err == nil && t.head < p.oldest {
-		if err := p.checkSkip(source, mirror); err != nil {
+		if err := p.checkSkip(ctx, source, mirror); err != nil {
 			return err
 		}
 		err = p.skipExpired(ctx, t, source)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/client"
+	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/internal/mirror"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -113,5 +114,6 @@ func TestAFoldersSnapshotIsMirroredOrTheMirrorIsRefused(t *testing.T) {
 	early.keep(1)
 	early.wantSame(from)
 	_, err := once(t.Context(), from, late)
+	knownbug.Expect(t, "folder-snapshot-refuses-a-mirror", err != nil, "a new mirror is refused once the snapshot's version has expired")
 	wantError(t, err, client.Invalid, "cited is a snapshot of one folder")
 }

@@ -1,0 +1,14 @@
+# A mirror lost its history once its source's retention was raised
+
+**How it showed.** By review. A mirror that keeps a year stops, since its source has let versions expire. The operator then has the source keep
+everything, and starts the mirror again. It skipped, and so let all its versions expire that no snapshot kept.
+
+**Cause.** The skip was allowed if the mirror's retention was no longer than the source's. But the versions had expired by earlier settings.
+
+**Fix.** It goes by the versions. Enough must follow the mirror's head to fill its count, and the source must name a later one for the moment at
+which the mirror's age limit lies. The advice in the error also lacked the flags that a thinned mirror needs.
+
+**Test.** `TestARetentionThatIsRaisedAtTheSourceTooLateCostsTheMirrorNoHistory`.
+
+**Left.** Thinning is still compared by the settings. If the source's was turned on too late, a skip drops the hours' last versions that the
+mirror's expiry had yet to pass. Those that it has pinned stay.
