@@ -26,11 +26,18 @@ type program struct {
 	end func() error
 }
 
-func (s site) follow(from site) program {
+func (s site) follow(from site) program { return s.startProgram(from, false) }
+
+// followForced is for a source that has no version numbers to hand on.
+func (s site) followForced(from site) program { return s.startProgram(from, true) }
+
+func (s site) startProgram(from site, force bool) program {
 	ctx, cancel := context.WithCancel(s.t.Context())
 	ended := make(chan error, 1)
 	go func() {
-		ended <- mirror.Follow(ctx, mirror.Options{From: from.Client, To: s.Client, Source: "tiles", Name: "tiles", Where: from.address, SnapshotGrace: time.Millisecond})
+		ended <- mirror.Follow(ctx, mirror.Options{
+			From: from.Client, To: s.Client, Source: "tiles", Name: "tiles", Where: from.address, SnapshotGrace: time.Millisecond, Force: force,
+		})
 	}()
 	end := sync.OnceValue(func() error { return <-ended })
 	p := program{end: end, kill: func() { cancel(); _ = end() }}
