@@ -10,6 +10,9 @@ import (
 )
 
 const (
+	// VersionsWatched counts those that were given to watchers.
+	VersionsWatched = "versions watched"
+
 	kindWatch = "watch"
 	// watchWaitMs is short, so that the job ends soon after the load.
 	watchWaitMs = 1000
@@ -68,7 +71,7 @@ func (c *checker) checkWatched(call *Call) {
 		isGiven := len(given) > 0 && given[0] == File{Path: c.authors[version].message(), Version: version}
 		if isGiven {
 			given = given[1:]
-			c.count("versions watched")
+			c.count(VersionsWatched)
 		}
 		if isGiven != (call.Path == "" || c.model.changes(call.Path, version)) {
 			c.breach(watched, fmt.Sprintf("version %d was left out, or was given to the watcher of a folder that it did not change", version), call)

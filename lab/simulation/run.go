@@ -59,7 +59,9 @@ func (s *site) run(ctx context.Context, seed uint64) Result {
 		for _, name := range []string{check.VersionsKept, check.PartsRead} {
 			result.Counts[name] = verdict.Counts[check.Expiring+name]
 		}
-		result.Counts["versions"] = verdict.Counts["versions"] + verdict.Counts[check.Expiring+"versions"]
+		for _, name := range []string{"versions", check.VersionsWatched} {
+			result.Counts[name] = verdict.Counts[name] + verdict.Counts[check.Expiring+name]
+		}
 		result.Breaches = verdict.Breaches
 		result.Inconclusive = played.Failure == nil && verdict.Outcome() == check.Inconclusive
 	}
