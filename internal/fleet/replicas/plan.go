@@ -112,6 +112,7 @@ func (p *planner) sort(g *group) {
 func (g *group) cull() *clusterpb.ReplicaChange {
 	if n := g.newcomer; n.Replica != nil {
 		switch {
+		case n.awaited && !g.calledOff():
 		case n.Stage == cluster.Learner && (!n.live() || n.host.Draining || g.calledOff()):
 			return g.change(clusterpb.Act_ACT_REMOVE, n.Id)
 		case !n.live():

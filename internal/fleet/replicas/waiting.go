@@ -3,6 +3,8 @@ package replicas
 import (
 	"slices"
 	"time"
+
+	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 )
 
 // A machine that reboots is back in some minutes, and its replicas then need only the log that they have missed. To replace one
@@ -21,7 +23,12 @@ func awaitedAbove(downFor, replaceAfter time.Duration) (bytes uint64, some bool)
 
 // markAwaited decides which of a group's voters stay although their nodes are away. None does if the group has
 // another loss, since a third would then be too many.
+//
+// The learner of a large group stays until its node is away. It keeps the pieces of its copy, which another would have to begin anew.
 func (h *draft) markAwaited(g *group) {
+	if n := g.newcomer; n.GetStage() == cluster.Learner && n.Replica != nil && !n.lost() && h.sizes[g.id] >= largeBytes {
+		g.newcomer.awaited = n.host.Down && !n.host.away && !n.host.Draining
+	}
 	for i, voter := range g.voters {
 		if voter.lost() || !voter.host.away {
 			continue

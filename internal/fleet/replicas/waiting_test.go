@@ -5,6 +5,9 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
+	"github.com/tidewater-imaging/varve/proto/clusterpb"
 )
 
 // downFor has a node be down, as the clocks would say after so long with the default settings.
@@ -94,5 +97,35 @@ func TestLargeNamespacesAreSpreadOverTheHomesAndABusyOneStays(t *testing.T) {
 	}
 	if p.homeOf(ids[0]).Id != heavy {
 		t.Error("the busy one was moved")
+	}
+}
+
+func TestTheLearnerOfALargeGroupOutlastsItsNodesRestart(t *testing.T) {
+	for bytes, stays := range map[uint64]bool{largeBytes: true, largeBytes - 1: false} {
+		p, ids := newHomes(t, "abcde", 1)
+		p.facts.sizes = map[uint64]uint64{ids[0]: bytes}
+		p.alter(p.nodes(ids[0])[2], func(n *clusterpb.Node) { n.Draining = true })
+		learner := func() *clusterpb.Replica {
+			replicas := p.m().ReplicaSet(ids[0]).Replicas
+			if at := slices.IndexFunc(replicas, isLearner); at >= 0 {
+				return replicas[at]
+			}
+			return nil
+		}
+		for learner() == nil {
+			p.decide()
+		}
+		first := learner().Id
+		node := consensus.ReplicaID(first).Peer().Node
+		p.mark(node, true, false)
+		p.decide()
+		if stayed := learner().GetId() == first; stayed != stays {
+			t.Errorf("with %d bytes the learner has stayed: %v", bytes, stayed)
+		}
+		p.mark(node, true, true)
+		p.decide()
+		if learner().GetId() == first {
+			t.Errorf("with %d bytes it stays on a node that is away", bytes)
+		}
 	}
 }
