@@ -35,19 +35,28 @@ type Audit struct {
 
 // Audit changes nothing, and may take minutes. An audit that finds faults is no error.
 func (c *Client) Audit(ctx context.Context, namespace string) (Audit, error) {
-	return c.audit(ctx, namespace, false)
+	return c.AuditWith(ctx, namespace, AuditOptions{})
 }
 
 // QuickAudit is Audit, but the stores go by listings of their folders. It finds a shard that has gone, and not one whose bytes are spoiled.
 func (c *Client) QuickAudit(ctx context.Context, namespace string) (Audit, error) {
-	return c.audit(ctx, namespace, true)
+	return c.AuditWith(ctx, namespace, AuditOptions{Quick: true})
 }
 
-func (c *Client) audit(ctx context.Context, namespace string, quick bool) (Audit, error) {
+// AuditOptions choose the kind of an audit.
+type AuditOptions struct {
+	// Quick makes it a QuickAudit.
+	Quick bool
+	// Resume goes on with the last one of that kind, if its context ended and the cluster still keeps it. Otherwise it begins anew.
+	Resume bool
+}
+
+// AuditWith is Audit with options.
+func (c *Client) AuditWith(ctx context.Context, namespace string, options AuditOptions) (Audit, error) {
 	if err := names.CheckNamespace(namespace); err != nil {
 		return Audit{}, err
 	}
-	body, err := (&varvepb.AuditRequest{Namespace: namespace, Quick: quick}).MarshalVT()
+	body, err := (&varvepb.AuditRequest{Namespace: namespace, Quick: options.Quick, Resume: options.Resume}).MarshalVT()
 	if err != nil {
 		return Audit{}, localFailure(err).err
 	}

@@ -13,12 +13,11 @@ import (
 )
 
 func (a *app) auditCommand() *cobra.Command {
-	var quick bool
+	var options client.AuditOptions
 	auditor := func(c *client.Client) auditFunc {
-		if quick {
-			return c.QuickAudit
+		return func(ctx context.Context, namespace string) (client.Audit, error) {
+			return c.AuditWith(ctx, namespace, options)
 		}
-		return c.Audit
 	}
 	command := a.reading("audit NS", "Recount a namespace and compare it with the disks; exits 0 only if it is clean", 1,
 		inNamespace(func(ctx context.Context, c *client.Client, args []string) error {
@@ -36,7 +35,8 @@ and may take minutes. Garbage that is not yet collected is reported, and is no f
 	var all bool
 	jobs := uint32(defaultAuditJobs)
 	command.Use = "audit NS | --all"
-	command.Flags().BoolVar(&quick, "quick", false, "go by the stores' listings of their folders, which finds shards that have gone but not spoiled ones")
+	command.Flags().BoolVar(&options.Resume, "resume", false, "go on with an audit that was interrupted in the last six hours, at the version that it began with")
+	command.Flags().BoolVar(&options.Quick, "quick", false, "go by the stores' listings of their folders, which finds shards that have gone but not spoiled ones")
 	command.Flags().BoolVar(&all, "all", false, "audit every namespace")
 	command.Flags().Var(valueFlag("N", &jobs, positive[uint32](parseNumber)), "jobs", "with --all, how many at a time (default 8)")
 	one := command.RunE

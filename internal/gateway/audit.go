@@ -23,7 +23,7 @@ func (g *Gateway) Audit(ctx context.Context, r *varvepb.AuditRequest) (*varvepb.
 		if err != nil {
 			return nil, g.Namespaces.CheckSuccessor(ctx, ns, err)
 		}
-		response, err := audit.Ask(ctx, g.net, leader, ns.Id, r.Quick)
+		response, err := audit.Ask(ctx, g.net, leader, ns.Id, r)
 		if !errs.Is(err, errs.Unavailable) || attempt == auditAttempts {
 			return response, err
 		}

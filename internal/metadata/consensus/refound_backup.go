@@ -63,12 +63,12 @@ func (h *Host) Export(group uint64) (Export, error) {
 func (h *Host) ExportFrozen(ctx context.Context, group uint64) (Export, error) {
 	r, err := h.running(group)
 	if err == nil {
-		err = cmp.Or(r.mayBeSource(), r.barredError())
+		err = r.mayBeSource()
 	}
 	if err != nil {
 		return Export{}, err
 	}
-	frozen, err := h.db.Freeze(ctx, group)
+	frozen, err := h.Freeze(ctx, group)
 	if err != nil {
 		return Export{}, err
 	}
@@ -79,8 +79,7 @@ func (h *Host) ExportFrozen(ctx context.Context, group uint64) (Export, error) {
 		return frozen.Each(lower, upper, func(key, raw []byte) error { return visit(key, raw[min(len(raw), 1):]) })
 	}
 	export.Close = frozen.Close
-	// Rows are only erased or replaced after their replica has stopped.
-	if err := cmp.Or(r.stopped(), r.mayBeSource()); err != nil || export.Index == 0 {
+	if err := r.mayBeSource(); err != nil || export.Index == 0 {
 		frozen.Close()
 		return Export{}, cmp.Or(err, errors.New("the rows name no entry"))
 	}

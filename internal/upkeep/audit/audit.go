@@ -34,17 +34,19 @@ type server struct {
 	maps   *cluster.Cache
 	stores *store.Client
 	turns  chan struct{}
+	jobs   jobs
 }
 
 // Serve has a node with the meta role audit the namespaces that it leads, when it is asked to.
 func Serve(net *transport.Net, host *consensus.Host, maps *cluster.Cache) {
 	s := &server{host: host, maps: maps, stores: store.NewClient(net), turns: make(chan struct{}, maxAudits)}
+	s.jobs.asked, s.jobs.stopped = map[uint64]int{}, map[uint64]*job{}
 	net.HandleStream(transport.KindAudit, s.serve)
 }
 
 // Ask has a namespace audited by the node that leads it. An audit that loses its leader is unavailable.
-func Ask(ctx context.Context, net *transport.Net, leader uint32, group uint64, quick bool) (*varvepb.AuditResponse, error) {
-	options, err := (&varvepb.AuditRequest{Quick: quick}).MarshalVT()
+func Ask(ctx context.Context, net *transport.Net, leader uint32, group uint64, asked *varvepb.AuditRequest) (*varvepb.AuditResponse, error) {
+	options, err := (&varvepb.AuditRequest{Quick: asked.Quick, Resume: asked.Resume}).MarshalVT()
 	if err != nil {
 		return nil, err
 	}
@@ -77,7 +79,7 @@ func (s *server) serve(ctx context.Context, _ transport.Peer, header []byte, _ i
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	response, err := s.audit(ctx, request.Group, options.Quick)
+	response, err := s.await(ctx, request.Group, options)
 	if err != nil {
 		return err
 	}
@@ -88,15 +90,26 @@ func (s *server) serve(ctx context.Context, _ transport.Peer, header []byte, _ i
 	return err
 }
 
-func (s *server) audit(ctx context.Context, group uint64, quick bool) (*varvepb.AuditResponse, error) {
+func (s *server) audit(ctx context.Context, group uint64, j *job) (*varvepb.AuditResponse, error) {
 	rows, err := s.freshView(ctx, group)
 	if err != nil {
 		return nil, err
 	}
+	if s.host.RowsBytes(group) >= frozenBytes && !s.host.IsShortOfRoom() {
+		rows.Close()
+		j.mayStop.Store(true)
+		frozen, err := s.host.Freeze(ctx, group)
+		if err != nil {
+			return nil, errs.From(err, errs.Unavailable)
+		}
+		defer frozen.Close()
+		rows = frozen.View()
+	}
 	defer rows.Close()
 	r := newReport()
+	r.standStill = func() { s.standStill(ctx, j) }
 	recount(ctx, rows, r)
-	if err := s.compareDisks(ctx, group, rows, r, quick); err != nil {
+	if err := s.compareDisks(ctx, group, rows, r, j.quick); err != nil {
 		return nil, err
 	}
 	if err := rows.Err(); err != nil {
@@ -121,9 +134,13 @@ func (s *server) freshView(ctx context.Context, group uint64) (*tables.Reader, e
 	return s.host.View(group)
 }
 
-type report struct{ *varvepb.AuditResponse }
+type report struct {
+	*varvepb.AuditResponse
+	// standStill is called between two rows, and returns when the audit is to go on.
+	standStill func()
+}
 
-func newReport() report { return report{&varvepb.AuditResponse{}} }
+func newReport() report { return report{&varvepb.AuditResponse{}, func() {}} }
 
 func (r report) fault(format string, args ...any) {
 	r.FaultCount++

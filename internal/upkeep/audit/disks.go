@@ -92,6 +92,7 @@ func (s *server) compareDisks(ctx context.Context, group uint64, rows *tables.Re
 	replacements := rows.ScanPrefix(keyOf(tableReplacements))
 	defer replacements.Close()
 	for slice := new(background.Slice); (packs.Valid() || replacements.Valid()) && ctx.Err() == nil; slice.GiveWay() {
+		r.standStill()
 		if !replacements.Valid() || packs.Valid() && bytes.Compare(packs.Key()[1:], replacements.Key()[1:]) < 0 {
 			c.lookFor(ctx, decode[pb.Pack](packs).Pack, replacementKey(nil))
 			packs.Next()

@@ -62,7 +62,7 @@ func recount(ctx context.Context, rows *tables.Reader, r report) {
 	}
 	read(r)
 	if l.needsSecondPass() {
-		read(newReport()) // All that it finds along the way has been said.
+		read(report{newReport().AuditResponse, r.standStill}) // All that it finds along the way has been said.
 		l.settle(r)
 	}
 }
@@ -86,6 +86,7 @@ func (p *pass) scan(ctx context.Context, from, to byte, visit func([]byte, *tabl
 	defer cursor.Close()
 	for slice := new(background.Slice); cursor.Valid() && ctx.Err() == nil; cursor.Next() {
 		slice.GiveWay()
+		p.standStill()
 		key := cursor.Key()
 		switch least, most := keyBytes(key[0]); {
 		case len(key) >= least && len(key) <= most:
