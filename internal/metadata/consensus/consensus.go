@@ -65,10 +65,11 @@ type Config struct {
 	// Open makes a group's machine from its rows: after Found, at each start, and again after a snapshot has
 	// replaced them. It is not called for a replica that has no state yet. It must not keep the rows.
 	Open func(group uint64, rows *tables.Reader) (Machine, error)
-	// Parts, Unordered, History and MemoryBytes are those of tables.Options.
+	// Parts, Unordered, History, Passing and MemoryBytes are those of tables.Options.
 	Parts       []string
 	Unordered   []byte
 	History     []byte
+	Passing     []byte
 	MemoryBytes int64
 	// Tick is Raft's unit of time; 0 means 50 ms. A heartbeat is sent every 2, and an election follows 10 to 20 without one.
 	Tick time.Duration

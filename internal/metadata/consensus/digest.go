@@ -107,21 +107,20 @@ func (r *replica) checkpoint(applied *consensuspb.Applied, routine bool) {
 	go func() {
 		defer cancel()
 		defer d.awaited.CompareAndSwap(applied.Index, 0)
-		counted, err := claimed.whole, error(nil)
-		if !takesTally {
-			lower, upper := machineKeys()
-			counted, err = h.sumRows(ctx, rows, lower, upper, len(applied.Learners) > 0)
+		counted, err := h.sumCheckpoint(ctx, rows, takesTally, len(applied.Learners) > 0)
+		if takesTally {
+			counted.lasting = claimed.whole
 		}
 		rows.Close()
 		<-h.integrity.hashes
-		if err == nil && claimed.isRefutedBy(counted) {
+		if err == nil && claimed.isRefutedBy(counted.lasting) {
 			r.applying.Lock()
-			r.correctTally(claimed, counted)
+			r.correctTally(claimed, counted.lasting)
 			r.applying.Unlock()
 		}
 		var sum []byte
 		if err == nil {
-			sum, err = digestOf(counted, applied)
+			sum, err = digestOf(counted.lasting.Plus(counted.passing), applied)
 		}
 		mine := digest{index: applied.Index, sum: sum, voters: applied.Voters, madeAt: time.Now()}
 		switch d.finish(mine); {
@@ -165,14 +164,36 @@ func digestOf(rows tables.Sum, applied *consensuspb.Applied) ([]byte, error) {
 	return new(sha256.Sum256(all))[:], nil
 }
 
+// rowSums keep the rows of Config.Passing apart, which no tally has. They are few however long the history, and are hashed each time.
+type rowSums struct{ lasting, passing tables.Sum }
+
+func (h *Host) sumCheckpoint(ctx context.Context, rows *tables.Reader, onlyPassing, forLearner bool) (all rowSums, err error) {
+	if !onlyPassing {
+		lower, upper := machineKeys()
+		return h.sumRows(ctx, rows, lower, upper, forLearner)
+	}
+	for _, table := range h.config.Passing {
+		some, err := h.sumRows(ctx, rows, []byte{table}, []byte{table + 1}, forLearner)
+		if err != nil {
+			return all, err
+		}
+		all.passing = all.passing.Plus(some.passing)
+	}
+	return all, nil
+}
+
 // sumRows counts those from lower up to, but not including, upper.
-func (h *Host) sumRows(ctx context.Context, rows *tables.Reader, lower, upper []byte, forLearner bool) (sum tables.Sum, err error) {
+func (h *Host) sumRows(ctx context.Context, rows *tables.Reader, lower, upper []byte, forLearner bool) (sum rowSums, err error) {
 	var slice background.Slice
 	var hasher tables.Hasher
 	cost, began, coldReads := 0, time.Now(), rows.ColdReads()
 	for key, raw := range rows.Reachable(lower, upper) {
-		sum, cost = sum.Plus(hasher.Of(key, raw)), cost+rowCostBytes+len(key)+len(raw)
-		if sum.Rows%rowsPerGlance == 0 {
+		to := &sum.lasting
+		if h.db.IsPassing(key) {
+			to = &sum.passing
+		}
+		*to, cost = to.Plus(hasher.Of(key, raw)), cost+rowCostBytes+len(key)+len(raw)
+		if to.Rows%rowsPerGlance == 0 {
 			slice.GiveWay()
 		}
 		if cost >= hashStepBytes {

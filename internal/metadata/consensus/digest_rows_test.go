@@ -3,8 +3,6 @@ package consensus
 import (
 	"strings"
 	"testing"
-
-	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 )
 
 func TestADigestTellsRowsApartWhateverTheirOrderAndWhereverTheyLie(t *testing.T) {
@@ -33,7 +31,7 @@ func TestADigestTellsRowsApartWhateverTheirOrderAndWhereverTheyLie(t *testing.T)
 			c.writeRows(1, group, seedKey+" "+history)
 		}
 	}
-	seen := map[tables.Sum]int{}
+	seen := map[rowSums]int{}
 	for range 2 {
 		for group, state := range stateOf {
 			rows := c.host(1).db.View(group)

@@ -71,7 +71,7 @@ func (h *Host) openTables() (paired bool, err error) {
 	}
 	h.db, err = tables.Open(tables.Options{
 		FS: c.FS, Dir: dir, Log: c.Log, Failed: h.fail, Damaged: h.integrity.report, ReadTimeout: readTimeout,
-		Parts: c.Parts, Unordered: c.Unordered, History: c.History, MemoryBytes: c.MemoryBytes,
+		Parts: c.Parts, Unordered: c.Unordered, History: c.History, Passing: c.Passing, MemoryBytes: c.MemoryBytes,
 	})
 	if err != nil {
 		return false, err

@@ -84,7 +84,10 @@ func (r *replica) sendPieces(ctx context.Context, to ReplicaID, origin uint64) (
 	c.step = &consensuspb.CopyStep{Header: header, Number: rand.Uint64(), Pieces: uint32(len(cuts) + 1)}
 	installed, err := c.sendAcrossBreaks(ctx)
 	if installed != nil && tallied != nil && tallied.known && sumFromWire(installed) != tallied.whole {
-		h.CompareSoon(r.group) // What was read is not what was written, so this replica may be as wrong as its copy.
+		// What was read is not what was written, so this replica may be as wrong as its copy. The next checkpoint must hash its rows.
+		r.applying.Lock()
+		r.loseTally()
+		r.applying.Unlock()
 	}
 	return header.Applied.Index, err
 }

@@ -42,6 +42,9 @@ func (h *Host) recountLoop() {
 		next := make(map[*replica]recountTurn, len(turns))
 		for _, r := range h.allReplicas() {
 			turn := turns[r]
+			if r.lostTally.Swap(false) {
+				turn = recountTurn{}
+			}
 			if !time.Now().Before(turn.at) && (!turn.small || turn.applied != r.applied.Load()) {
 				turn = r.takeRecountTurn(turn)
 			}
@@ -128,7 +131,7 @@ func (r *replica) recountRange(t *rowTally) (wasKnown, ended bool, err error) {
 	if err != nil {
 		return wasKnown, false, err
 	}
-	ended, wrong := r.endRange(t, counted, len(cuts) == 0)
+	ended, wrong := r.endRange(t, counted.lasting, len(cuts) == 0)
 	if wrong {
 		r.urgeCheckpoint()
 	}

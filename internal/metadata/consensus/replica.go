@@ -47,13 +47,15 @@ type replica struct {
 	settled  atomic.Uint64 // Raft has heard that the entries up to this one are applied, and reads the others when it campaigns
 	wanted   atomic.Uint64 // a follower that is away or catching up needs the entries after this one
 	fed      atomic.Uint64
-	headway  headway
-	inFlight load
-	digests  digests
-	marks    marks
-	statusMu sync.Mutex
-	status   Status
-	awaited  []ReplicaID // under statusMu: those without whom nothing is backed
+	// lostTally has its rows counted at once, though the last round has only just ended.
+	lostTally atomic.Bool
+	headway   headway
+	inFlight  load
+	digests   digests
+	marks     marks
+	statusMu  sync.Mutex
+	status    Status
+	awaited   []ReplicaID // under statusMu: those without whom nothing is backed
 
 	// For the appliers.
 	applyWork

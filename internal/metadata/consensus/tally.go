@@ -65,15 +65,19 @@ func (t *rowTally) put(batch *tables.Batch, applied uint64) {
 
 // tallyBatch is the last to write to a batch. Should that fail to commit, the replica stops, and its tally with it.
 func (r *replica) tallyBatch(batch *tables.Batch, applied uint64) {
-	t := r.tally
-	if t == nil {
+	if r.tally == nil {
 		return
 	}
-	if !batch.Changes(t.add) {
-		t = &rowTally{} // It has deleted too much to go through, so the rows are counted from the start.
-		r.tally = t
+	if !batch.Changes(r.tally.add) {
+		r.loseTally() // It has deleted too much to go through.
 	}
-	t.put(batch, applied)
+	r.tally.put(batch, applied)
+}
+
+// loseTally has the rows counted from the start. It needs the lock for applying.
+func (r *replica) loseTally() {
+	r.tally = &rowTally{}
+	r.lostTally.Store(true)
 }
 
 func (t *rowTally) add(key []byte, added tables.Sum) {

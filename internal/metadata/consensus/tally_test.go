@@ -9,6 +9,9 @@ import (
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 )
 
+// passingTable is one that no tally has.
+const passingTable = 'p'
+
 // grow gives replicas the same rows behind their backs, which take several times the least log's limit and lie in many files.
 // They must have no tallies yet.
 func (c *cluster) grow(group uint64, nodes ...int) {
@@ -22,7 +25,10 @@ func (c *cluster) grow(group uint64, nodes ...int) {
 			for row := range 32 {
 				value := make([]byte, 1<<10)
 				_, _ = random.Read(value)
-				batch.PutValue([]byte{'Z', byte(file), byte(row)}, value)
+				batch.PutValue([]byte{'x', byte(file), byte(row)}, value)
+			}
+			if file == 0 {
+				batch.PutValue([]byte{passingTable, 0}, nil)
 			}
 			must(c.t, batch.Commit())
 			batch.Close()
@@ -36,7 +42,9 @@ func (c *cluster) grow(group uint64, nodes ...int) {
 
 // largeCluster has a group whose replicas keep tallies. They compare only when a test has them do so.
 func largeCluster(t *testing.T, nodes int) *cluster {
-	c := newCluster(t, nodes, Config{CompareEvery: 1000 * time.Hour, MaxLogBytes: leastMaxLogBytes, KeptLogBytes: 64 << 20, AtLevelThree: always})
+	c := newCluster(t, nodes, Config{
+		CompareEvery: 1000 * time.Hour, MaxLogBytes: leastMaxLogBytes, KeptLogBytes: 64 << 20, AtLevelThree: always, Passing: []byte{passingTable},
+	})
 	c.found(1, 1, 2, 3)
 	c.commit(1, 1, 0)
 	c.verify(1, 1, 2, 3)
@@ -69,7 +77,9 @@ func (c *cluster) wantTrueTally(n int) {
 	var counted tables.Sum
 	var hasher tables.Hasher
 	for key, raw := range rows.Unsorted(1) {
-		counted = counted.Plus(hasher.Of(key, raw))
+		if key[0] != passingTable {
+			counted = counted.Plus(hasher.Of(key, raw))
+		}
 	}
 	if claimed.tally == nil || claimed.whole != counted || claimed.corrections > 0 {
 		c.t.Fatalf("node %d has the tally %+v, and its rows add up to %+v", n, claimed, counted)
@@ -84,7 +94,10 @@ func TestATallyStaysTrueUnderLoadThroughRecountsAndCrashes(t *testing.T) {
 	c := largeCluster(t, 3)
 	stop := c.load([]uint64{1}, 4, 100)
 	for n := 1; n <= 3; n++ {
-		c.host(n).replica(1).takeRecountTurn(recountTurn{})
+		for range 3 { // The rows that commands write lie first, and are then behind the count.
+			c.host(n).replica(1).takeRecountTurn(recountTurn{})
+		}
+		c.commit(1, 5, 0)
 		must(t, c.host(n).Flush(t.Context()))
 		c.crash(n, 50, nil)
 		c.start(n)
@@ -137,6 +150,34 @@ func TestRowsThatGoWrongInALargeReplicaAreFoundAndOutvoted(t *testing.T) {
 	}
 }
 
+func TestARoutineCheckpointFindsAWrongRowAmongThoseThatNoTallyHas(t *testing.T) {
+	c := largeCluster(t, 3)
+	odd, _ := others(c.leader(1))
+	batch := c.host(odd).db.Batch(1)
+	batch.Delete([]byte{passingTable, 0})
+	must(t, batch.Commit())
+	batch.Close()
+	c.compareRoutinely()
+	c.awaitStopped(odd, 1, "differ from those of a majority")
+}
+
+func TestAReplicaThatHasHadToGiveItsTallyUpIsCountedAgainAtOnce(t *testing.T) {
+	c := newCluster(t, 1, Config{CompareEvery: 10 * time.Minute, MaxLogBytes: leastMaxLogBytes, AtLevelThree: always})
+	c.found(1, 1)
+	c.commit(1, 1, 0)
+	c.grow(1, 1)
+	r := c.host(1).replica(1)
+	c.recount(1)
+	r.applying.Lock()
+	defer r.applying.Unlock()
+	closed := c.host(1).db.Batch(1)
+	closed.Close()
+	r.tallyBatch(closed, r.rows.Index) // It can tell of no changes.
+	if r.claim().tally != nil || !r.lostTally.Load() {
+		t.Error("the tally is still believed, or nobody will count the rows")
+	}
+}
+
 func TestTalliesThatAreAllWrongLeaveAMajority(t *testing.T) {
 	c := largeCluster(t, 3)
 	for n := 1; n <= 3; n++ {
@@ -154,7 +195,7 @@ func TestTalliesThatAreAllWrongLeaveAMajority(t *testing.T) {
 }
 
 func TestALargeReplicaIsCountedByItselfAndASmallOneKeepsNoTally(t *testing.T) {
-	c := newCluster(t, 1, Config{CompareEvery: testCompareEvery, MaxLogBytes: leastMaxLogBytes, AtLevelThree: always})
+	c := newCluster(t, 1, Config{CompareEvery: testCompareEvery, MaxLogBytes: leastMaxLogBytes, AtLevelThree: always, Passing: []byte{passingTable}})
 	c.found(1, 1)
 	c.found(2, 1)
 	c.commit(2, 1, 0)

@@ -138,7 +138,7 @@ func Open(c Config) (*Server, error) {
 		KeptLogBytes: c.KeptLogBytes, SpareBytes: func() int64 { return s.room.spareBytes(c.ReserveBytes) },
 		AtLevelThree: func() bool { return c.Maps.Map().ClusterLevel() >= level.Three },
 		Heal:         true, CompareEvery: c.CompareEvery, ScrubEvery: c.ScrubEvery,
-		Parts: schema.Parts(), Unordered: schema.Unordered(), History: schema.History(), MemoryBytes: c.MemoryBytes,
+		Parts: schema.Parts(), Unordered: schema.Unordered(), History: schema.History(), Passing: schema.Passing(), MemoryBytes: c.MemoryBytes,
 		MustExist: c.MustExist, Recovering: c.Recovering, Directory: c.Directory,
 	})
 	if err != nil {

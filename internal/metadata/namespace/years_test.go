@@ -18,12 +18,12 @@ import (
 func yearsTraffic() traffic {
 	return traffic{
 		namespaces: 1, files: 100_000, commitsPerSecond: 26_000, commitsPerEntry: 26, mostFiles: 1, labelled: true,
-		retainMs: 1 << 50, recodeAfterMs: 600_000, blockBytes: 64 << 20, medianBytes: 64, tableBytes: 448 << 20,
+		retainMs: 1 << 50, recodeAfterMs: 600_000, blockBytes: 64 << 20, medianBytes: 64, tableBytes: 1792 << 20,
 	}
 }
 
 // BenchmarkYears shows what a replica's commits cost as its history grows. An iteration is a million of them, and has a line of its own.
-// The tables have a quarter of a small machine's memory, so that the history outgrows it four times as soon.
+// The tables have a small machine's memory, which is full after some six million. The load stalls where a second's commits take longer.
 //
 //	go test ./internal/metadata/namespace -run - -bench Years -benchtime 20x -v
 func BenchmarkYears(t *testing.B) {
@@ -38,18 +38,22 @@ func BenchmarkYears(t *testing.B) {
 	for millions := 1; t.Loop(); millions++ {
 		l.costs, l.commits, l.making = map[string]*cost{}, 0, 0
 		cpu, seeks := processCPU(), db.Seeks()
+		var slowest time.Duration
 		for l.commits < 1_000_000 {
+			began, making := time.Now(), l.making
 			l.run(1000)
+			slowest = max(slowest, time.Since(began)-(l.making-making))
 		}
 		var memory runtime.MemStats
 		runtime.ReadMemStats(&memory)
 		commits, recodes := l.costs["commit"], cmp.Or(l.costs["recode"], &cost{})
 		slices.Sort(commits.took)
 		each := func(total time.Duration) float64 { return float64(total.Microseconds()) / float64(l.commits) }
-		t.Logf("%2d million: a commit has %4.1f us of CPU, %4.1f of applying, %3.1f of re-coding, %.2f seeks and %3d bytes; an entry's p99 is %v, and the worst %v; heap %d MiB",
+		t.Logf("%2d million: a commit has %4.1f us of CPU, %4.1f of applying, %3.1f of re-coding, %.2f seeks and %3d bytes; "+
+			"an entry's p99 is %v, and the slowest second takes %v; heap %d MiB",
 			millions, each(processCPU()-cpu-l.making), each(commits.total), each(recodes.total), float64(db.Seeks()-seeks)/float64(l.commits),
 			folderBytes(dir)/int64(l.spaces[0].head), commits.took[len(commits.took)*99/100].Round(time.Microsecond),
-			commits.took[len(commits.took)-1].Round(time.Millisecond), memory.HeapInuse>>20)
+			slowest.Round(time.Millisecond), memory.HeapInuse>>20)
 	}
 }
 

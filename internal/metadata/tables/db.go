@@ -63,6 +63,7 @@ type DB struct {
 	scratch     poison.Pool // of *scratch
 	lookups     poison.Pool // of *lookups
 	unordered   []byte
+	passing     tableSet
 	memory      memory
 	ahead       readAhead
 	filterBytes atomic.Int64
@@ -117,6 +118,9 @@ type Options struct {
 	Unordered []byte
 	// History names the tables that grow for ever, and are seldom read. A large group's are compressed harder.
 	History []byte
+	// Passing names the tables whose rows live for minutes, and are then deleted by long ranges. To take those out of a Sum would
+	// mean reading them all, so Batch.Changes and the sums of pieces leave them out.
+	Passing []byte
 }
 
 // Open opens the tables, or creates them. If it is their files that are at fault, the error is an ErrDamaged.
@@ -130,6 +134,9 @@ func Open(o Options) (*DB, error) {
 	fenced := &fence{FS: o.FS}
 	o.FS = fenced
 	db := &DB{disk: newDisk(o), fence: fenced, dir: o.Dir, unordered: o.Unordered, readTimeout: o.ReadTimeout, sharesLookups: tablesOpenSlowly}
+	for _, table := range o.Passing {
+		db.passing.add(int(table))
+	}
 	db.scratch.New = func() any { return newScratch() }
 	db.lookups.New = func() any { return &lookups{} }
 	memoryBytes := cmp.Or(o.MemoryBytes, DefaultMemoryBytes)

@@ -70,18 +70,26 @@ const recordsPerTurn = 2048
 func (g *group) editInTurns(step func(*editor) (more bool)) {
 	for more := true; more && !g.db.disk.closing.Load(); {
 		e := g.edit()
+		began := time.Now()
 		more = step(&e)
-		if e.done(); more {
-			g.giveWayToBatch()
+		e.done()
+		if more {
+			g.giveWayToBatch(time.Since(began))
 		}
 	}
 }
 
 // giveWayToBatch comes between two turns with the lock. A batch shares that for each lookup, and would make only one in each gap.
-func (g *group) giveWayToBatch() {
-	if g.batches.Load() > 0 {
-		time.Sleep(restPause / 4)
+// So the gap is several times as long as the turn, unless memory is so short that commits would soon have to wait for room.
+func (g *group) giveWayToBatch(turn time.Duration) {
+	const gapsPerTurn = 3
+	if g.batches.Load() == 0 {
+		return
 	}
+	if g.db.memory.wellExceeded() {
+		turn = 0
+	}
+	time.Sleep(min(max(gapsPerTurn*turn, restPause/4), 2*restPause))
 }
 
 // reachesPebble reports whether Pebble may have, or be about to get, a row with a record's key.

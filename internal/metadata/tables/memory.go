@@ -9,8 +9,9 @@ import (
 const (
 	// Rows take up to inflation times their bytes on the disk.
 	inflation = 2
-	// An eviction goes through pagesPerTurn while commits wait.
-	pagesPerTurn = 2
+	// An eviction goes through pagesPerTurn while commits wait, and frees evictionStepBytes while flushes do.
+	pagesPerTurn      = 1
+	evictionStepBytes = 32 << 20
 	// An idle group's table is worth as much as an unread one of a busy group that is idleDiscount times as large.
 	idleDiscount = 64
 )
@@ -85,16 +86,29 @@ type resident struct {
 
 // evict frees an eighth of memory, by dropping records that Pebble has too. It begins with the tables that spare the fewest seeks
 // for their size, and in a table with the oldest. If changes that have not been written back are in the way, it has them written.
+//
+// It takes one step, and leaves the tables that are still to go in w.evicting.
 func (w *writer) evict() {
 	m := &w.db.memory
+	tables := w.evicting
+	w.evicting = nil
 	_ = w.alone(func() error { // Tables that have failed need no room.
+		if tables == nil {
+			tables = byWorth(w.db.allGroups())
+		}
 		var unwrittenBytes int64
-		for _, t := range byWorth(w.db.allGroups()) {
+		for i, t := range tables {
 			wantedBytes := m.bytes.Load() - m.maxBytes*7/8
 			if wantedBytes <= 0 || unwrittenBytes > m.maxBytes/2 {
 				break
 			}
-			unwrittenBytes += t.group.evict(t.table, int(wantedBytes))
+			leftBytes, freed := t.group.evict(t.table, int(min(wantedBytes, evictionStepBytes)))
+			if freed && wantedBytes > evictionStepBytes {
+				w.evicting = tables[i:]
+				w.signal()
+				return nil
+			}
+			unwrittenBytes += leftBytes
 		}
 		if m.bytes.Load() > m.maxBytes*15/16 && (len(w.flushes) > 0 || w.unsavedBytes.Load() > 0) {
 			w.wantsAll.Store(true)
@@ -127,8 +141,9 @@ func byWorth(groups []*group) (tables []resident) {
 	return tables
 }
 
-// evict drops a table's records that Pebble has too, from its oldest page on, until so many bytes are free. It returns the size of what is left.
-func (g *group) evict(id, wantedBytes int) (leftBytes int64) {
+// evict drops a table's records that Pebble has too, from its oldest page on, until so many bytes are free. It returns the size of what is left,
+// and whether they are.
+func (g *group) evict(id, wantedBytes int) (leftBytes int64, freed bool) {
 	next, end := position(0), ^position(0)
 	g.editInTurns(func(e *editor) bool {
 		t := e.table(id)
@@ -143,7 +158,7 @@ func (g *group) evict(id, wantedBytes int) (leftBytes int64) {
 		leftBytes = int64(t.sizeBytes())
 		return next < end && wantedBytes > 0
 	})
-	return leftBytes
+	return leftBytes, wantedBytes <= 0
 }
 
 // evictPage takes the first that ends after a position, and returns its end.

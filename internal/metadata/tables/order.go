@@ -1,11 +1,14 @@
 package tables
 
+import "math"
+
 const (
 	// Removed keys wait until they take one part in removedShare of their table's size, or maxRemovedBytes.
 	leastRemovedBytes, removedShare, maxRemovedBytes = 256, 16, 4 << 10
-	// A scan has at most maxUnlisted rows to sort in, which takes a few milliseconds, or in an unordered table about two seconds' worth.
-	// Beyond that commits list the oldest, listedAtOnce at a time.
-	maxUnlisted, maxUnorderedUnlisted, listedAtOnce = 16 << 10, 4 << 20, 1024
+	// A scan has at most maxUnlisted rows to sort in, which takes a few milliseconds. Beyond that commits list the oldest, listedAtOnce at a time.
+	// They never do in an unordered table. Listing its random keys doubled a commit's work, and each eviction then had to take millions
+	// out of the order again while commits waited for the lock (journal 403).
+	maxUnlisted, maxUnorderedUnlisted, listedAtOnce = 16 << 10, math.MaxInt, 1024
 )
 
 // order has the keys of a table's rows, for scans. Overwriting or moving a row does not concern it. A new row is listed only when a scan

@@ -87,18 +87,20 @@ func (p *Piece) PutRaw(key, raw []byte) error {
 	if table := tableOf(key); table == 0 || table == endOfKeys || len(raw) == 0 {
 		return fmt.Errorf("key %q is not that of a machine's row", key)
 	}
-	if p.sum.Rows == 0 && p.files.db.layout.isHistory(key) {
+	if len(p.files.paths) == 0 && p.files.db.layout.isHistory(key) {
 		p.files.compression = sstable.ZstdCompression
 	}
 	p.files.set(p.of.Group, key, raw)
-	p.sum = p.sum.Plus(p.hasher.Of(key, raw))
+	if !p.files.db.IsPassing(key) {
+		p.sum = p.sum.Plus(p.hasher.Of(key, raw))
+	}
 	return p.files.err
 }
 
 // Keep syncs the piece, and only then gives it the name that says that it is whole. A crash may still take that name away.
 func (p *Piece) Keep() error {
 	db := p.files.db
-	if p.sum.Rows == 0 && p.files.err == nil {
+	if len(p.files.paths) == 0 && p.files.err == nil {
 		p.files.err = p.files.begin()
 	}
 	if err := p.files.end(); err != nil {
@@ -119,9 +121,7 @@ func (im *Import) Take(c Copy, pieces map[int]Sum) error {
 		return err
 	}
 	for _, number := range slices.Sorted(maps.Keys(pieces)) {
-		if sum := pieces[number]; sum.Rows > 0 {
-			im.files.paths = append(im.files.paths, im.db.pathOf(c, number, sum))
-		}
+		im.files.paths = append(im.files.paths, im.db.pathOf(c, number, pieces[number])) // Pebble passes over one that is empty.
 	}
 	return nil
 }

@@ -37,6 +37,9 @@ func (h *Hasher) Of(key, raw []byte) Sum {
 // maxClearedBytes bounds what Changes reads of the ranges that one batch deletes. It takes about a tenth of a second.
 const maxClearedBytes = 32 << 20
 
+// IsPassing reports whether a key is in one of the tables of Options.Passing.
+func (db *DB) IsPassing(key []byte) bool { return db.passing.has(tableOf(key)) }
+
 // ExpectChanges says that Changes will be called, so that no row is looked up in Pebble twice.
 func (b *Batch) ExpectChanges() {
 	if b.db != nil {
@@ -64,6 +67,9 @@ func (b *Batch) Changes(visit func(key []byte, added Sum)) (all bool) {
 	}
 	own := b.own
 	for r := range own.current {
+		if b.db.IsPassing(r.key()) {
+			continue
+		}
 		added := own.hasher.Of(r.key(), r.value())
 		if own.cleared.around(r.key()) == nil {
 			added = added.Minus(own.hasher.Of(r.key(), b.before(r.key())))
@@ -94,9 +100,14 @@ func (b *Batch) visitCleared(visit func(key []byte, added Sum)) (all bool) {
 		rows.quiet = true
 	}
 	for _, s := range b.own.cleared {
+		if first, last := s.tables(); first == last && b.db.IsPassing(s.lower) {
+			continue
+		}
 		cursor := rows.Scan(s.lower, s.upper)
 		for ; cursor.Valid() && leftBytes > 0; cursor.Next() {
-			visit(cursor.Key(), Sum{}.Minus(b.own.hasher.Of(cursor.Key(), cursor.Raw())))
+			if !b.db.IsPassing(cursor.Key()) {
+				visit(cursor.Key(), Sum{}.Minus(b.own.hasher.Of(cursor.Key(), cursor.Raw())))
+			}
 			leftBytes -= rowOverheadBytes + len(cursor.Key()) + len(cursor.Raw())
 		}
 		cursor.Close()

@@ -140,7 +140,7 @@ func (r *Reader) withOrder(id int, read func(t *table, end position)) []goneReco
 			read(t, then.end)
 		}
 		if g.mu.Unlock(); !ready && r.own == nil {
-			g.giveWayToBatch()
+			g.giveWayToBatch(restPause / 2)
 		}
 	}
 	return then.gone

@@ -43,6 +43,9 @@ type writer struct {
 	// hasty has commits fail where they would wait for a flush.
 	hasty atomic.Bool
 
+	// evicting belongs to run. It has the tables that an eviction under way has yet to go through.
+	evicting []resident
+
 	// The token guards these. Pebble's rows have the changes up to written, and the redo log has the later flushes.
 	written   generation
 	flushes   []flushed
@@ -170,7 +173,7 @@ func (w *writer) run() {
 		case <-w.stop:
 			return
 		}
-		if w.db.memory.exceeded() {
+		if w.db.memory.exceeded() || w.evicting != nil {
 			w.evict()
 		}
 		w.mu.Lock()

@@ -79,6 +79,9 @@ func Unordered() []byte { return []byte{Blocks} }
 // History names the tables that have most of what a kept version costs, and that no commit reads.
 func History() []byte { return []byte{Versions} }
 
+// Passing names the tables whose rows are deleted by range, a few minutes after they were written.
+func Passing() []byte { return []byte{Outcomes, Calls} }
+
 // NumberedBytes is the length of a table's byte and one number.
 const NumberedBytes = 1 + 8
 
