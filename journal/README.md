@@ -99,6 +99,14 @@ This index has the main decisions that stand. The other entries are refinements,
 | A mount checks pieces by their hashes, and trusts nothing in its cache. | [425](425-a-mount.md) |
 | A mirror is made by a client of both clusters. | [275](275-mirrors.md) |
 
+## Long histories
+
+| decision | entries |
+| --- | --- |
+| The log keeps what an absent follower misses, and a large replica is waited for. | [400](400-a-reboot-costs-what-was-missed.md) |
+| A large replica keeps a tally of its rows, and is copied in pieces from frozen files. | [401](401-a-tally-and-copies-in-pieces.md) |
+| Large tables are compressed, and an eviction gives way to commits. | [402](402-cold-tables.md), [403](403-stalls-after-five-minutes.md) |
+
 ## Upgrades
 
 | decision | entries |

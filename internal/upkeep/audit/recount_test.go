@@ -144,7 +144,7 @@ func TestDoctoredHistoryIsCaught(t *testing.T) {
 		{"no pin needs it", drop(tablePins)},
 		{"counted in the pin: 3", edit(tablePins, func(p *pb.Pin) { p.Count++ })},
 		{"bases counted in the pin: 0", edit(tablePins, func(p *pb.Pin) { p.Bases = 0 })},
-		{"snapshots and transactions: 1", drop(tableSnapshots)},
+		{"snapshots, transactions and kept hours: 1", drop(tableSnapshots)},
 		{"no header", drop(tableHeader)},
 		{"4 files", header(func(h *pb.Header) { h.Files++ })},
 		{"bytes of files", header(func(h *pb.Header) { h.Bytes++ })},
