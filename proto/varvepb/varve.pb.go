@@ -9444,7 +9444,9 @@ type AuditRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Namespace string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
 	// The stores go by listings of their folders, and open only the shards that those lack.
-	Quick         bool `protobuf:"varint,145,opt,name=quick,proto3" json:"quick,omitempty"`
+	Quick bool `protobuf:"varint,145,opt,name=quick,proto3" json:"quick,omitempty"`
+	// Goes on with the namespace's last audit, if its asker went away and its leader still keeps it. The answer is then of that audit's version.
+	Resume        bool `protobuf:"varint,135,opt,name=resume,proto3" json:"resume,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -9489,6 +9491,13 @@ func (x *AuditRequest) GetNamespace() string {
 func (x *AuditRequest) GetQuick() bool {
 	if x != nil {
 		return x.Quick
+	}
+	return false
+}
+
+func (x *AuditRequest) GetResume() bool {
+	if x != nil {
+		return x.Resume
 	}
 	return false
 }
@@ -13080,10 +13089,11 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"mergeState\x12!\n" +
 	"\tbranch_id\x18\xc9\x04 \x01(\x04H\x00R\bbranchId\x88\x01\x01B\f\n" +
 	"\n" +
-	"_branch_id\"C\n" +
+	"_branch_id\"\\\n" +
 	"\fAuditRequest\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x15\n" +
-	"\x05quick\x18\x91\x01 \x01(\bR\x05quick\"\xf8\x02\n" +
+	"\x05quick\x18\x91\x01 \x01(\bR\x05quick\x12\x17\n" +
+	"\x06resume\x18\x87\x01 \x01(\bR\x06resume\"\xf8\x02\n" +
 	"\rAuditResponse\x12\x14\n" +
 	"\x05clean\x18\x01 \x01(\bR\x05clean\x12\x16\n" +
 	"\x06faults\x18\x02 \x03(\tR\x06faults\x12\x1f\n" +
