@@ -33,6 +33,9 @@ Asking all three voters would hide a slow follower, for a third more work on eve
 Such a *glimpse* costs a second look-up and two messages. So reads have one only while they have no beat, and copies while the commits' beat is under the usual one.
 Its bytes count only if the confirmed answer names the very same place. A shard that it has missed is reported only then, and a failure is never an answer: the usual read follows. For a copy, the stores speak after the commit was asked for, as rule 3 wants.
 
+**The simulation does not guard that comparison of places.** A mutant without it survived some 80 seeds, since a write must land between the two answers. It was taken out of the catalogue, and
+`TestBytesThatWereReadAheadServeOnlyTheirOwnPlaceAndRange` has the case. A mutant that believes a lagging replica's absence is caught by the first seed.
+
 ## What it gained
 
 With the other changes of [380](380-a-beat-only-while-something-is-short.md), on one machine's disk at load 1.2 and with no added distance. Each cell has the p50 and the p99 in ms.

@@ -30,7 +30,6 @@ func catalogue() []mutant {
 		slicesGoEarly(),        // 6
 		readWithoutReadIndex(), // 7
 		absenceFromAFollower(), // 7
-		unconfirmedBytes(),     // 7
 		logAcksBeforeSync(),    // 8
 		voteFromOldDisk(),      // 8
 		passOverUnasked(),      // 8

@@ -13,10 +13,3 @@ func absenceFromAFollower() mutant {
 			§`},
 	}}
 }
-
-// unconfirmedBytes sends what was read ahead, whatever place the confirmed answer names.
-func unconfirmedBytes() mutant {
-	return mutant{"send-bytes-of-an-unconfirmed-place", []sign{{"right-bytes", ""}, {"whole-commits", ""}}, []edit{
-		{"internal/gateway/read/glimpse.go", "!proto.Equal(g.place, p.place)", "!proto.Equal(g.place, p.place) && false"},
-	}}
-}
