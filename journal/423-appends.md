@@ -16,4 +16,4 @@ Mirrors copy blocks as they are. A gateway of an earlier release, a folder's key
 
 **What it costs.** The stores read all the named blocks at each append (rule 3), so its time still grows with the file. The `etag` is that of the blocks, as for a multipart upload.
 
-**P91 is narrowed.** A gateway heals unevenly cut files after a write of over 5 MiB. To look after every small publish would add a query to the main job. So for a smaller appended file only `varve put` and `sync` heal its earlier versions, and they now ask for any file.
+**Healing.** At first no upload healed a small appended file, and P91 was narrowed for that. [It holds again](bug-small-appended-files-do-not-heal.md).

@@ -2825,8 +2825,10 @@ type Result struct {
 	// For DeleteSnapshot: the name, if that snapshot is removed, now or since before. Settle must not say so until every replica has heard.
 	RemovedSnapshot string   `protobuf:"bytes,275,opt,name=removed_snapshot,json=removedSnapshot,proto3" json:"removed_snapshot,omitempty"`
 	Awaited         *Awaited `protobuf:"bytes,250,opt,name=awaited,proto3" json:"awaited,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// From level 3, with an outcome or versions: some files may be lost, so the gateway is to try the written ones on those.
+	MayHaveLosses bool `protobuf:"varint,165,opt,name=may_have_losses,json=mayHaveLosses,proto3" json:"may_have_losses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Result) Reset() {
@@ -3004,6 +3006,13 @@ func (x *Result) GetAwaited() *Awaited {
 		return x.Awaited
 	}
 	return nil
+}
+
+func (x *Result) GetMayHaveLosses() bool {
+	if x != nil {
+		return x.MayHaveLosses
+	}
+	return false
 }
 
 // SourceRanges say where the blocks of a commit's sources lie at a version. The fields are as in References.
@@ -7210,7 +7219,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\bif_empty\x18\x01 \x01(\bR\aifEmpty\x12#\n" +
 	"\rif_no_history\x18\xae\x03 \x01(\bR\vifNoHistory\x12*\n" +
 	"\x04turn\x18\xab\x04 \x01(\v2\x15.varve.namespace.TurnR\x04turn\x12\x1c\n" +
-	"\tif_mirror\x18\x8e\x02 \x01(\bR\bifMirror\"\xd4\x06\n" +
+	"\tif_mirror\x18\x8e\x02 \x01(\bR\bifMirror\"\xfd\x06\n" +
 	"\x06Result\x12%\n" +
 	"\x05error\x18\x01 \x01(\v2\x0f.varve.v1.ErrorR\x05error\x12+\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x11.varve.v1.OutcomeR\aoutcome\x124\n" +
@@ -7234,7 +7243,8 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	" \x01(\x04R\bloggedMs\x12\x1c\n" +
 	"\theld_back\x18\xaf\x01 \x01(\bR\bheldBack\x12*\n" +
 	"\x10removed_snapshot\x18\x93\x02 \x01(\tR\x0fremovedSnapshot\x123\n" +
-	"\aawaited\x18\xfa\x01 \x01(\v2\x18.varve.namespace.AwaitedR\aawaited\"c\n" +
+	"\aawaited\x18\xfa\x01 \x01(\v2\x18.varve.namespace.AwaitedR\aawaited\x12'\n" +
+	"\x0fmay_have_losses\x18\xa5\x01 \x01(\bR\rmayHaveLosses\"c\n" +
 	"\fSourceRanges\x12\x12\n" +
 	"\x04head\x18\x01 \x01(\x04R\x04head\x12'\n" +
 	"\x05packs\x18\x02 \x03(\v2\x11.varve.block.PackR\x05packs\x12\x16\n" +

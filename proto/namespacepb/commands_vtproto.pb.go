@@ -1130,6 +1130,7 @@ func (m *Result) CloneVT() *Result {
 	r.HeldBack = m.HeldBack
 	r.RemovedSnapshot = m.RemovedSnapshot
 	r.Awaited = m.Awaited.CloneVT()
+	r.MayHaveLosses = m.MayHaveLosses
 	if rhs := m.Error; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *varvepb.Error }); ok {
 			r.Error = vtpb.CloneVT()
@@ -5849,6 +5850,18 @@ func (m *Result) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xa
 		i--
 		dAtA[i] = 0xf8
+	}
+	if m.MayHaveLosses {
+		i--
+		if m.MayHaveLosses {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xa8
 	}
 	if len(m.SeekFrom) > 0 {
 		i -= len(m.SeekFrom)
@@ -12053,6 +12066,9 @@ func (m *Result) SizeVT() (n int) {
 	l = len(m.SeekFrom)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.MayHaveLosses {
+		n += 3
 	}
 	if m.HeldBack {
 		n += 3
@@ -20688,6 +20704,26 @@ func (m *Result) UnmarshalVT(dAtA []byte) error {
 			}
 			m.SeekFrom = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 165:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayHaveLosses", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayHaveLosses = bool(v != 0)
 		case 175:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HeldBack", wireType)

@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"bytes"
 	"fmt"
 	"net/http"
 	"os"
@@ -14,11 +15,11 @@ import (
 	"github.com/tidewater-imaging/varve/test/scene"
 )
 
-func TestASmallFileThatGrewByAnAppendReadsThroughS3AndHealsThroughPut(t *testing.T) {
-	t.Parallel()
-	c := harness.Start(t, harness.Options{Nodes: 1})
+// loseAnAppendedFile makes tiles/log of two versions, which are both lost.
+func loseAnAppendedFile(t *testing.T) (c *harness.Cluster, first, whole []byte) {
+	c = harness.Start(t, harness.Options{Nodes: 1})
 	api, first, added := c.Client(), randomBytes(1, mib+1), randomBytes(2, 100)
-	whole := slices.Concat(first, added)
+	whole = slices.Concat(first, added)
 	scene.Create(t, api, "tiles", client.CreateOptions{Settings: client.Settings{Protection: "replicated", Copies: 1}})
 	scene.Put(t, api, "tiles/log", first)
 	stat, err := api.Stat(t.Context(), client.Address{Namespace: "tiles", Path: "log"})
@@ -45,9 +46,52 @@ func TestASmallFileThatGrewByAnAppendReadsThroughS3AndHealsThroughPut(t *testing
 		}
 		return nil
 	})
+	return c, first, whole
+}
+
+func TestASmallFileThatGrewByAnAppendReadsThroughS3AndHealsThroughPut(t *testing.T) {
+	t.Parallel()
+	c, first, whole := loseAnAppendedFile(t)
+	api := c.Client()
 	local := filepath.Join(t.TempDir(), "log")
 	must(t, os.WriteFile(local, whole, 0o600))
 	c.Varve("put", local, "varve://tiles/elsewhere").OK(t)
 	scene.WantFile(t, api, "tiles@v1/log", first)
 	scene.WantFile(t, api, "tiles@v2/log", whole)
+}
+
+func TestASmallFileThatGrewByAnAppendHealsThroughAnyUpload(t *testing.T) {
+	t.Parallel()
+	ways := map[string]func(*testing.T, *harness.Cluster, []byte){
+		"S3": func(t *testing.T, c *harness.Cluster, whole []byte) { admin(t, c).ok("PUT /tiles/again", whole) },
+		"after another write": func(t *testing.T, c *harness.Cluster, whole []byte) {
+			scene.Put(t, c.Client(), "tiles/other", randomBytes(3, len(whole)))
+			scene.Put(t, c.Client(), "tiles/again", whole)
+		},
+		"a branch": func(t *testing.T, c *harness.Cluster, whole []byte) {
+			c.Varve("branch", "create", "varve://tiles", "try").OK(t)
+			c.Run(harness.Command{Args: []string{"put", "-", "varve://tiles@try/again"}, Stdin: bytes.NewReader(whole)}).OK(t)
+		},
+		"among many files": func(t *testing.T, c *harness.Cluster, whole []byte) {
+			var changes []client.Change
+			for i := range 10_010 {
+				changes = append(changes, client.Put(fmt.Sprintf("many/%05d", i), client.Bytes([]byte("x"))))
+			}
+			_, err := c.Client().Publish(t.Context(), "tiles", append(changes, client.Put("many/z/again", client.Bytes(whole))), client.PublishOptions{})
+			must(t, err)
+		},
+	}
+	for name, upload := range ways {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, first, whole := loseAnAppendedFile(t)
+			upload(t, c, whole)
+			harness.Eventually(t, "the file to heal", func() error {
+				_, _, err := c.Client().Read(t.Context(), client.Address{Namespace: "tiles", Ref: "v2", Path: "log"}, client.ReadOptions{})
+				return err
+			})
+			scene.WantFile(t, c.Client(), "tiles@v1/log", first)
+			scene.WantFile(t, c.Client(), "tiles@v2/log", whole)
+		})
+	}
 }

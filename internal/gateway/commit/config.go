@@ -38,7 +38,8 @@ type Config struct {
 
 // Pipeline takes a gateway's writes to their namespaces' logs, by the stages in pipeline.go.
 type Pipeline struct {
-	// OnWritten may be set before the first publish. It is told of the large files of each that has succeeded, before that is answered.
+	// OnWritten may be set before the first publish. It is told of the files of each that has succeeded and may heal a lost one,
+	// before that is answered. It must not keep the list.
 	OnWritten func(namespace string, files []Written)
 
 	net        *transport.Net

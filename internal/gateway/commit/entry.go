@@ -163,6 +163,7 @@ func (e *entry) reply(result *pb.Result, doubt route.Doubt, err error) {
 		if other == nil {
 			m.result, m.success.Outcome, m.outcome.Version, m.outcome.LoggedMs = &m.success, &m.outcome, version, result.LoggedMs
 		}
+		m.result.MayHaveLosses = result.MayHaveLosses
 	}
 	for _, m := range e.members {
 		m.doubt, m.err = doubt, errs.Copy(err)

@@ -141,7 +141,7 @@ type Publish struct {
 	clock    *clock         // likewise
 	rerun    *rerun         // nil unless LookUp has found its key
 	repeat   repeat
-	// written are its large files.
+	// written are its files, for the healing of lost ones.
 	written []Written
 	// leave stops renewing the client's transaction, and the upload that it completes.
 	leave func()
@@ -155,6 +155,7 @@ type Publish struct {
 		list          [usualChanges]*pb.Change
 		changes       [usualChanges]pb.Change
 		metadata      [2 * usualChanges]string
+		written       [usualChanges]Written
 		added, listed int
 	}
 }
@@ -528,6 +529,7 @@ func (r *request) propose(ctx context.Context, command *pb.Command) (*pb.Result,
 // conclude turns the last attempt into the request's true answer.
 func (r *request) conclude(ctx context.Context, result *pb.Result, err error) (*varvepb.Outcome, error) {
 	if err == nil && result.Error == nil {
+		r.mayHaveLosses = result.MayHaveLosses
 		return result.Outcome, nil
 	}
 	if err == nil {

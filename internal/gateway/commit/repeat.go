@@ -4,6 +4,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/internal/gateway/upload"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
@@ -34,14 +35,24 @@ func (r *repeat) explain(err error) error {
 	return err
 }
 
+// errNoAppends has the client send the whole file. Before level 3 no upload would heal a small one that is cut unevenly.
+func errNoAppends() error {
+	err := errs.New(errs.Unavailable, "until `varve upgrade finish`, an append must send its whole file; nothing was applied")
+	err.SendBytes = true
+	return err
+}
+
 // storeFile reads a put's content to its end.
 func (p *Publish) storeFile(change *varvepb.Change, content upload.Content) ([]*blockpb.Block, error) {
+	put := change.GetPut()
+	if put.Appends && !p.pl.namespaces.HasLevel(level.Three) {
+		return nil, errNoAppends()
+	}
 	if p.upload == nil && p.repeat.noRoom == nil {
 		if err := p.beginUpload(); err != nil {
 			return nil, p.pl.namespaces.CheckSuccessor(p.ctx, p.ns, err)
 		}
 	}
-	put := change.GetPut()
 	defer func() { put.Appends = false }() // The log has no use for it.
 	if p.repeat.blockBytes == 0 {
 		return p.upload.File(change.Path, put, content)

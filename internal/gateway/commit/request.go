@@ -57,6 +57,8 @@ type request struct {
 	doubt     route.Doubt
 	// evidence is what the command that it proposes rests on, or nil.
 	evidence *route.Evidence
+	// mayHaveLosses is what the namespace has said with the request's outcome.
+	mayHaveLosses bool
 }
 
 func (pl *Pipeline) newRequest(ctx context.Context, ns *clusterpb.Namespace, id *varvepb.RequestId) (*request, error) {

@@ -1,6 +1,7 @@
 package heal
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
@@ -23,25 +24,63 @@ type donor struct {
 	starts    map[uint64]string
 }
 
-func (h *Healer) heal(ctx context.Context, namespace string, files []commit.Written) (last error) {
-	donors := map[uint64][]donor{}
-	for _, file := range files {
-		donors[file.Size] = append(donors[file.Size], donor{file, namespace, map[uint64]string{}})
-	}
+// heal also reports whether any file is lost that is cut unevenly.
+func (h *Healer) heal(ctx context.Context, namespace string, files []commit.Written) (anyLost bool, last error) {
 	for asked := (&varvepb.ListLostRequest{Namespace: namespace, Uneven: true}); ; {
 		page, err := h.reads.ListLost(ctx, asked, nil)
 		if err != nil {
+			return anyLost, err
+		}
+		if lost := page.GetFiles(); len(lost) > 0 {
+			anyLost, last = true, cmp.Or(h.healFiles(ctx, namespace, lost, files), last)
+		}
+		asked.From = page.GetNext()
+		if len(asked.From) == 0 {
+			return anyLost, last
+		}
+	}
+}
+
+func (h *Healer) healFiles(ctx context.Context, namespace string, lost []*varvepb.LostFile, files []commit.Written) (last error) {
+	bySize := map[uint64][]*varvepb.LostFile{}
+	for _, file := range lost {
+		bySize[file.Size] = append(bySize[file.Size], file)
+	}
+	try := func(file commit.Written) {
+		if len(bySize[file.Size]) == 0 {
+			return
+		}
+		d := donor{file, namespace, map[uint64]string{}}
+		for _, alike := range bySize[file.Size] {
+			last = cmp.Or(h.healFile(ctx, alike.Blocks, d), last)
+		}
+	}
+	for _, file := range files {
+		if !file.Many {
+			try(file)
+		} else if err := h.eachOfMany(ctx, namespace, file, try); err != nil {
+			last = err
+		}
+	}
+	return last
+}
+
+// eachOfMany lists the files that were too many to be named. It falls back on the newest version, as send does.
+func (h *Healer) eachOfMany(ctx context.Context, namespace string, many commit.Written, visit func(commit.Written)) error {
+	for asked := (&varvepb.ListRequest{Namespace: namespace, Ref: many.Ref, Prefix: many.Path, Recursive: true}); ; {
+		page, err := h.reads.List(ctx, asked)
+		if errs.Is(err, errs.NotFound) && asked.Ref != "" {
+			asked.Ref, asked.From = "", nil
+			continue
+		} else if err != nil {
 			return err
 		}
-		for _, lost := range page.GetFiles() {
-			for _, d := range donors[lost.Size] {
-				if err := h.healFile(ctx, lost.Blocks, d); err != nil {
-					last = err
-				}
-			}
+		for _, file := range page.GetFiles() {
+			visit(commit.Written{Ref: asked.Ref, Path: file.Path, Size: file.Size})
 		}
-		if asked.From = page.GetNext(); len(asked.From) == 0 {
-			return last
+		asked.From = page.GetNext()
+		if len(asked.From) == 0 {
+			return nil
 		}
 	}
 }

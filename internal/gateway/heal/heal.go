@@ -1,4 +1,4 @@
-// Package heal mends lost files that came as S3 multipart uploads, from later uploads of the same content.
+// Package heal mends lost files that came as S3 multipart uploads or by appends, from later uploads of the same content.
 //
 // An upload heals any other lost file by itself, since it has the same blocks. These have blocks that end where their parts did.
 // So once a file of such a size has been written, it is read back, cut in that way, and the blocks that match are stored again.
@@ -7,6 +7,7 @@ package heal
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -19,6 +20,9 @@ const (
 	replyWait = time.Second
 	// maxWaiting bounds the files of one namespace that wait for a round.
 	maxWaiting = 10_000
+	// restFor is how long small files wait after a round that has found nothing lost. Every write of a namespace is offered while one of
+	// its stores is down, which is the worst time to ask a question for each.
+	restFor = 5 * time.Second
 )
 
 // Healer has one round under way for each namespace, however many uploads come.
@@ -36,25 +40,41 @@ type Healer struct {
 type round struct {
 	files []commit.Written
 	done  chan struct{}
+	// resting is set while nothing but restFor holds the round back, and hurry ends that.
+	resting bool
+	hurry   chan struct{}
 }
+
+func newRound() *round { return &round{done: make(chan struct{}), hurry: make(chan struct{}, 1)} }
 
 // New returns one that works until the context ends.
 func New(ctx context.Context, commits *commit.Pipeline, reads *read.Reader, log *slog.Logger) *Healer {
 	return &Healer{commits: commits, reads: reads, log: log, ctx: ctx, next: map[string]*round{}}
 }
 
-// Offer is told of large files that have been written. It does not wait behind another's round, which may be long.
+// Offer is told of files that have been written. Only the writer of a large one waits, and not behind another's round, which may be long.
 func (h *Healer) Offer(namespace string, files []commit.Written) {
+	large := slices.ContainsFunc(files, commit.Written.IsLarge)
 	h.mu.Lock()
-	r, busy := h.next[namespace]
-	if !busy {
-		r = &round{done: make(chan struct{})}
+	r, begun := h.next[namespace]
+	if !begun {
+		r = newRound()
 		h.next[namespace] = r
 		go h.work(namespace)
 	}
-	r.files = append(r.files, files[:min(len(files), maxWaiting-len(r.files))]...)
+	if len(r.files) < maxWaiting {
+		r.files = append(r.files, files...)
+	}
+	waits := large && (!begun || r.resting)
+	if large || len(r.files) >= maxWaiting/2 {
+		r.resting = false
+		select {
+		case r.hurry <- struct{}{}:
+		default:
+		}
+	}
 	h.mu.Unlock()
-	if !busy {
+	if waits {
 		select {
 		case <-r.done:
 		case <-time.After(replyWait):
@@ -63,13 +83,27 @@ func (h *Healer) Offer(namespace string, files []commit.Written) {
 }
 
 func (h *Healer) work(namespace string) {
-	for r := h.take(namespace); r != nil; {
-		if err := h.heal(h.ctx, namespace, r.files); err != nil && h.ctx.Err() == nil {
+	for r := h.take(namespace); r != nil; r = h.take(namespace) {
+		anyLost, err := h.heal(h.ctx, namespace, r.files)
+		if err != nil && h.ctx.Err() == nil {
 			h.log.Info("an upload could not be tried on the lost files that came in parts", "namespace", namespace, "error", err)
 		}
-		done := r.done
-		r = h.take(namespace)
-		close(done)
+		h.mu.Lock()
+		next := h.next[namespace]
+		next.resting = !anyLost && len(next.hurry) == 0
+		h.mu.Unlock()
+		close(r.done)
+		if !anyLost {
+			h.rest(next)
+		}
+	}
+}
+
+func (h *Healer) rest(next *round) {
+	select {
+	case <-next.hurry:
+	case <-time.After(restFor):
+	case <-h.ctx.Done():
 	}
 }
 
@@ -82,6 +116,6 @@ func (h *Healer) take(namespace string) *round {
 		delete(h.next, namespace)
 		return nil
 	}
-	h.next[namespace] = &round{done: make(chan struct{})}
+	h.next[namespace] = newRound()
 	return r
 }

@@ -166,6 +166,9 @@ func (m *Machine) Apply(batch *tables.Batch, index uint64, data []byte) *pb.Resu
 	if result.Outcome != nil {
 		result.Outcome.LoggedMs = s.Header.LoggedMs
 	}
+	if s.Header.Level >= level.Three && blocks.MayHaveLosses(s.Header) {
+		result.MayHaveLosses = result.Outcome != nil || len(result.Versions) > 0
+	}
 	return s.awaitBackup(result)
 }
 

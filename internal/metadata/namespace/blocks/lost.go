@@ -29,7 +29,7 @@ func FindLosses(rows *tables.Reader, h *pb.Header, unmarked []uint32, lookFirst 
 			store.Down, news = true, true
 		}
 	}
-	if !news && h.MendedIndex == h.TroubleIndex && h.FaultyPacks == 0 {
+	if !news && !MayHaveLosses(h) {
 		return nil
 	}
 	l.stores.count()
@@ -43,6 +43,9 @@ func FindLosses(rows *tables.Reader, h *pb.Header, unmarked []uint32, lookFirst 
 	}
 	return l
 }
+
+// MayHaveLosses is false while every pack has all its shards, as far as the log knows.
+func MayHaveLosses(h *pb.Header) bool { return h.MendedIndex != h.TroubleIndex || h.FaultyPacks > 0 }
 
 // Of reports whether a file cannot be read now, and whether it never can again.
 func (l *losses) Of(file *pb.File) (lost, gone bool) {
