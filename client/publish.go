@@ -57,6 +57,8 @@ type PublishOptions struct {
 	// A repeat after a cut at half moved 55% of the bytes. It is off because little may be in flight: 2 GiB took 5.5 to 6.7
 	// s, against 3.8 to 4.7 (journal 67). Set it for large uploads that may be cut off, as the command line does.
 	ResumeAs string
+	// Holder, with SkipKnown, takes the place of ResumeAs for a job of many writes. It is what Client.Holder has returned.
+	Holder *Transaction
 	// Progress is told how many of the files' bytes have been sent. The count starts again if the upload does.
 	Progress func(sentBytes int64)
 

@@ -44,10 +44,12 @@ type resumption struct {
 func (c *Client) publishResumably(ctx context.Context, to Address, changes []Change, options PublishOptions,
 	publish func([]Change, PublishOptions) (Outcome, error),
 ) (Outcome, error) {
-	if fileBytes, _, once := measure(changes); options.ResumeAs == "" || !options.SkipKnown || once || fileBytes < minResumedBytes {
+	fileBytes, _, once := measure(changes)
+	worthResuming := options.Holder != nil || options.ResumeAs != "" && fileBytes >= minResumedBytes
+	if !worthResuming || !options.SkipKnown || once {
 		return publish(changes, options)
 	}
-	r := &resumption{client: c, options: options, release: func() {}}
+	r := &resumption{client: c, options: options, holder: options.Holder, release: func() {}}
 	defer func() { r.release() }()
 	changes = slices.Clone(changes)
 	if err := r.sendAhead(ctx, to, changes); err != nil {
@@ -72,7 +74,12 @@ func (r *resumption) sendAhead(ctx context.Context, to Address, changes []Change
 	}
 	missing, err := r.findMissing(ctx, to.Namespace, changes)
 	missingBytes, _, _ := measure(missing)
-	if err != nil || len(missing) < 2 || missingBytes < minResumedBytes {
+	worthSending, windowBytes := len(missing) >= 2 && missingBytes >= minResumedBytes, missingBytes/inFlightFraction
+	if r.options.Holder != nil {
+		// This write is itself a small part of its job.
+		worthSending, windowBytes = len(missing) > 0, max(windowBytes, minResumedBytes)
+	}
+	if err != nil || !worthSending {
 		return err
 	}
 	if r.holder == nil {
@@ -82,7 +89,7 @@ func (r *resumption) sendAhead(ctx context.Context, to Address, changes []Change
 		}
 	}
 	if err == nil {
-		err = r.sendPieces(ctx, missing, min(missingBytes/inFlightFraction, maxInFlightBytes))
+		err = r.sendPieces(ctx, missing, min(windowBytes, maxInFlightBytes))
 	}
 	switch Code(err) {
 	case Unknown:
@@ -96,18 +103,40 @@ func (r *resumption) sendAhead(ctx context.Context, to Address, changes []Change
 
 // findHolder comes before the hashing, which may take longer than a transaction may idle.
 func (r *resumption) findHolder(ctx context.Context, to Address) error {
-	ref := to.Ref
-	if !to.InTransaction() { // A branch would hold the blocks for as long as it lasts.
-		open, err := r.client.transactionsOf(ctx, to.Namespace, r.options.ResumeAs)
-		i := slices.IndexFunc(open, func(t TransactionInfo) bool { return t.Author == r.options.ResumeAs && t.Changes == 0 })
-		if i < 0 {
+	switch {
+	case r.holder != nil:
+		return nil
+	case to.InTransaction():
+		r.holder = r.client.Transaction(to.Namespace, to.Ref)
+	default: // A branch would hold the blocks for as long as it lasts.
+		earlier, err := r.client.earlierHolder(ctx, to.Namespace, r.options.ResumeAs)
+		if earlier == nil {
 			return err
 		}
-		ref, r.own = open[i].Ref, true
+		r.holder, r.own = earlier, true
 	}
-	r.holder = r.client.Transaction(to.Namespace, ref)
 	r.release = r.holder.KeepAlive(ctx)
 	return nil
+}
+
+// earlierHolder returns nil if no upload of that name has left one.
+func (c *Client) earlierHolder(ctx context.Context, namespace, name string) (*Transaction, error) {
+	open, err := c.transactionsOf(ctx, namespace, name)
+	i := slices.IndexFunc(open, func(t TransactionInfo) bool { return t.Author == name && t.Changes == 0 })
+	if i < 0 {
+		return nil, err
+	}
+	return c.Transaction(namespace, open[i].Ref), nil
+}
+
+// Holder returns a transaction to hold the blocks of a job of many writes. A repeat of the job gets the same one by the same name,
+// and so finds its blocks, and is not kept waiting for the room that they take. Keep it alive, and abort it once the job has succeeded.
+func (c *Client) Holder(ctx context.Context, namespace, name string) (*Transaction, error) {
+	earlier, err := c.earlierHolder(ctx, namespace, name)
+	if earlier != nil || err != nil {
+		return earlier, err
+	}
+	return c.Begin(ctx, namespace, BeginOptions{Author: name})
 }
 
 // findMissing returns a put for each distinct block that the namespace lacks.

@@ -17,12 +17,17 @@ import (
 
 // A plan of many steps is not one request, which would need them all in memory and begin again after each fault. It is written
 // into a transaction, a part at a time, and that is committed. An idempotency key compares the same either way (journal 424).
+// Its bytes go to a second transaction, which a repeat takes over, as it does for a smaller upload.
 
 const (
 	// A part is as much as one write to a transaction holds.
 	partChanges, partBlocks = 1000, 50_000
 	partsAtOnce             = 6
-	abortTimeout            = 5 * time.Second
+	// heldBytes is the least that is worth a holder's extra requests.
+	heldBytes    = 32 << 20
+	abortTimeout = 5 * time.Second
+	// changesLife is how long the transaction with the changes outlasts a command that is killed. A repeat has no use for it.
+	changesLife = 5 * time.Minute
 )
 
 // publishPlan makes one version of a plan's steps, or writes them into the address's transaction or branch.
@@ -39,7 +44,7 @@ func (a *app) publishPlan(ctx context.Context, c *client.Client, to client.Addre
 	s.bar.total.Store(p.bytes)
 	s.name = uploadName(authorOr(f.options.Author), to)
 	if to.Ref == "" {
-		return s.commit(ctx, c, to.Namespace)
+		return s.commitWithHolder(ctx, c, to.Namespace)
 	}
 	t := c.Transaction(to.Namespace, to.Ref)
 	t.BranchID = f.branchID
@@ -54,18 +59,43 @@ type stager struct {
 	// name is the same for a repeat. Each transaction adds to it, so that no upload takes another's for its own, and aborts it.
 	name string
 	bar  *progress
+	// holder is nil if the bytes go with the changes.
+	holder *client.Transaction
 
 	skippedBytes atomic.Int64
 	// written is set once some part is in the transaction, or may be.
 	written atomic.Bool
 }
 
+// commitWithHolder leaves the holder behind after a failure, for a repeat to find.
+func (s *stager) commitWithHolder(ctx context.Context, c *client.Client, namespace string) (_ client.Outcome, err error) {
+	if s.flags.sendAll || s.plan.bytes < heldBytes {
+		return s.commit(ctx, c, namespace)
+	}
+	s.holder, err = c.Holder(ctx, namespace, s.name)
+	if err != nil {
+		return client.Outcome{}, unapplied(err)
+	}
+	defer s.holder.KeepAlive(ctx)()
+	outcome, err := s.commit(ctx, c, namespace)
+	if err == nil {
+		abort(ctx, s.holder)
+	}
+	return outcome, err
+}
+
+func abort(ctx context.Context, t *client.Transaction) {
+	brief, cancel := context.WithTimeout(context.WithoutCancel(ctx), abortTimeout)
+	defer cancel()
+	_ = t.Abort(brief) // Otherwise it expires.
+}
+
 func (s *stager) commit(ctx context.Context, c *client.Client, namespace string) (client.Outcome, error) {
 	options := s.flags.options
-	t, err := c.Begin(ctx, namespace, client.BeginOptions{Author: s.name + " all", Key: options.Key})
+	t, err := c.Begin(ctx, namespace, client.BeginOptions{Author: s.name + " all", TTL: changesLife, Key: options.Key})
 	if client.AlreadyCommitted(err) != 0 {
 		// The first run's base has expired. The commit still tells whether this is the same job.
-		t, err = c.Begin(ctx, namespace, client.BeginOptions{Author: s.name + " all"})
+		t, err = c.Begin(ctx, namespace, client.BeginOptions{Author: s.name + " all", TTL: changesLife})
 	}
 	if err != nil {
 		return client.Outcome{}, unapplied(err)
@@ -83,14 +113,13 @@ func (s *stager) commit(ctx context.Context, c *client.Client, namespace string)
 	case client.Unknown:
 		cause, _, _ := strings.Cut(messageOf(err), "; commit it again")
 		return client.Outcome{}, errs.New(errs.Unknown, "%s; `varve txn commit %s` says which, and finishes it if need be", cause, t.Address(""))
-	case "", client.Unavailable, client.Overloaded:
-		// It has ended, or holds what has been sent for a repeat to find, until it expires.
-	default:
-		brief, cancel := context.WithTimeout(context.WithoutCancel(ctx), abortTimeout)
-		defer cancel()
-		_ = t.Abort(brief) // Otherwise it expires.
+	case "":
+		return outcome, nil
 	}
-	return outcome, err
+	abort(ctx, t)
+	failure := errs.From(err, errs.Unavailable)
+	failure.Message = strings.TrimSuffix(failure.Message, "; "+t.Ref+" stays open, with all that it holds")
+	return client.Outcome{}, failure
 }
 
 // unapplied is for the failure of a write to a transaction that nobody will commit.
@@ -102,8 +131,8 @@ func unapplied(err error) error {
 }
 
 func (s *stager) writeInto(ctx context.Context, t *client.Transaction) (client.Outcome, error) {
-	if o := s.flags.options; o.Message != "" || o.Key != "" || o.IfHead != nil {
-		return client.Outcome{}, invalid("a message, an idempotency key and a condition on the head belong to the transaction's commit, or the branch's merge")
+	if o := s.flags.options; o.Message != "" || o.Key != "" || o.IfHead != nil || len(o.Labels) > 0 {
+		return client.Outcome{}, invalid("a message, labels, an idempotency key and a condition on the head belong to the transaction's commit, or the branch's merge")
 	}
 	defer t.KeepAlive(ctx)()
 	err := s.writeParts(ctx, t)
@@ -143,7 +172,7 @@ func (s *stager) writeParts(ctx context.Context, t *client.Transaction) error {
 
 // writePart hashes even small files first, so that a repeat finds them stored.
 func (s *stager) writePart(ctx context.Context, t *client.Transaction, steps []step) error {
-	options := client.PublishOptions{Protection: s.flags.options.Protection, SkipKnown: !s.flags.sendAll}
+	options := client.PublishOptions{Protection: s.flags.options.Protection, SkipKnown: !s.flags.sendAll, Holder: s.holder}
 	options.ResumeAs = fmt.Sprintf("%s %08x", s.name, crc32.ChecksumIEEE([]byte(steps[0].path)))
 	if options.SkipKnown {
 		if err := hashAll(ctx, steps, s.blockBytes); err != nil {

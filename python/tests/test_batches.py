@@ -159,5 +159,6 @@ def test_parts_that_are_read_out_of_order_are_not_fetched_again_and_again(client
     with fs.open(f"{ns}/a") as file, ThreadPoolExecutor(threads) as pool:
         parts = pool.map(lambda start: file.cache._fetch(start, start + 20_000), starts)
         assert list(parts) == [data[start : start + 20_000] for start in starts]
-        assert proxy.routes.count("files") <= 3
+        assert proxy.routes.count("files") in (2, 3)  # One reply may serve two blocks.
+        assert len(data) <= proxy.file_bytes <= len(data) + (64 << 10)
         assert file.read() == data and file.read(2 << 20) == b""

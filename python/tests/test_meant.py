@@ -57,9 +57,16 @@ def test_a_condition_is_obeyed_or_refused(client: Client, fs: Any, ns: str) -> N
 
 
 def test_what_is_of_a_whole_namespace_refuses_a_folder(client: Client, ns: str) -> None:
-    for make in client.transaction, lambda at: client.create_branch(at, "work"), lambda at: client.create_snapshot(at, "paper"):
+    for make in client.transaction, lambda at: client.create_branch(at, "work"):
         with pytest.raises(varve.Invalid, match="has a path"):
             make(f"{ns}/run2/")
+
+
+def test_a_snapshot_of_an_absent_folder_is_not_one_of_the_whole_namespace(client: Client, ns: str) -> None:
+    client.put(f"{ns}/run1/a", b"a")
+    with pytest.raises(varve.NotFound, match="no file under"):
+        client.create_snapshot(f"{ns}/run2/", "paper")
+    assert not list(client.snapshots(ns))
 
 
 @pytest.mark.parametrize("source", ["in", "in/*"])

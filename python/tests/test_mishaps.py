@@ -1,5 +1,6 @@
 """What goes wrong on the caller's own side: files that change, exceptions, forks and links."""
 
+import contextlib
 import errno
 import gc
 import io
@@ -175,12 +176,21 @@ def test_an_append_that_cannot_read_the_file_leaves_it_alone(client, fs, ns, mon
             raise varve.Unavailable("so says the test")
         return read(reader, buffer)
 
-    with monkeypatch.context() as patch, pytest.raises(varve.Unavailable):
+    client.put(f"{ns}/short", data[: 2 * BLOCK])
+    cut, joined = fs.open(f"{ns}/a", "ab"), fs.open(f"{ns}/short", "ab")
+    with monkeypatch.context() as patch:
         patch.setattr(varve.reader.Reader, "readinto", break_off)
-        with fs.open(f"{ns}/a", "ab") as file:
-            file.truncate(3 * BLOCK)  # Only that makes it read the file.
+        with pytest.raises(varve.Unavailable):
+            cut.truncate(3 * BLOCK)
+        patch.setattr(varve._appends, "blocks_kept", lambda *_: 0)
+        joined.write(b"more")
+        with pytest.raises(varve.Unavailable):
+            joined.close()
+    with contextlib.suppress(varve.VarveError):
+        cut.close()
+    del cut, joined
     gc.collect()
-    assert client.read(f"{ns}/a") == data
+    assert client.read(f"{ns}/a") == data and client.read(f"{ns}/short") == data[: 2 * BLOCK]
 
 
 def test_an_inner_block_does_not_commit_the_outer_transaction(client, fs, ns):

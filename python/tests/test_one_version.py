@@ -251,3 +251,11 @@ def test_an_append_outlasts_the_version_that_it_began_at(client: Client, proxy: 
     with through(client, proxy).open(f"{ns}/log", "ab") as file:
         file.write(added := NEW * 64)  # So much takes the old block in, which must then be read.
     assert not proxy.next["files"] and client.read(f"{ns}/log") == OLD + added
+
+
+def test_an_append_that_only_names_blocks_outlasts_its_version_too(client: Client, proxy: Proxy) -> None:
+    client.put(f"{(ns := new_namespace(client, keep_versions=1))}/log", OLD)
+    with through(client, proxy).open(f"{ns}/log", "ab") as file:
+        file.write(NEW)
+        expire_first(client, ns)
+    assert client.read(f"{ns}/log") == OLD + NEW

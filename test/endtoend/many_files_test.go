@@ -49,8 +49,35 @@ func TestMoreFilesThanOneRequestTakesAreStillOneConditionalCommitThatAppliesOnce
 		t.Errorf("the commands have left %v open (%v)", open, err)
 	}
 	cluster.Varve("branch", "create", "varve://many", "try").OK(t)
+	cluster.Varve("put", "-r", "--label", "job=7", dir, "varve://many@try/").Fails(t, client.Invalid)
 	want(result{Added: manyFiles}, "sync", dir, "varve://many@try/again/")
 	if got := len(scene.Paths(t, c, "many@try/again/")); got != manyFiles {
 		t.Errorf("the branch has %d files", got)
+	}
+}
+
+func TestARepeatOfManyFilesTakesOverTheBytesAndTheRoomOfTheRunThatWasKilled(t *testing.T) {
+	const largeFiles, total = 60, 60 * mib
+	s := scene.New(t, 1, client.Settings{}, "--txn-ttl", "1h")
+	s.Varve("ns", "set", "tiles", "--max-staged", "16MiB", "--hard-cap=false").OK(t)
+	w, dir := newWire(t, s), plant(t, t.TempDir(), "z")
+	for i := range largeFiles {
+		scene.WriteLocal(t, filepath.Join(dir, fmt.Sprintf("a%02d", i)), fmt.Sprint(i), mib)
+		for j := range 200 {
+			must(t, os.Link(filepath.Join(dir, "z"), filepath.Join(dir, fmt.Sprintf("a%02d-%d", i, j))))
+		}
+	}
+	for i := range manyFiles - 200*largeFiles {
+		must(t, os.Link(filepath.Join(dir, "z"), filepath.Join(dir, fmt.Sprint("z", i))))
+	}
+	w.cutOff(os.Kill, total*2/3, "put", "-r", dir, "varve://tiles/")
+	w.moves(total, "put", "-r", dir, "varve://tiles/")
+	for _, left := range s.Transactions() {
+		if left.StagedBytes > 0 {
+			t.Errorf("%+v is left", left)
+		}
+	}
+	if got := len(scene.Paths(t, s.Client(), "tiles/")); got != manyFiles+largeFiles+1 || s.Show().Head != 1 {
+		t.Errorf("version %d has %d files", s.Show().Head, got)
 	}
 }
