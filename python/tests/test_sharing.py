@@ -94,7 +94,7 @@ def test_a_key_is_made_given_a_new_secret_and_revoked(client, cited):
     key = client.create_key(cited, {f"{cited}@paper": "read", "lab7-*": "admin"}, life=3600)
     assert key.rights == {f"{cited}@paper": "read", "lab7-*": "admin"}
     assert key.expires
-    assert replace(key, secret_key="") in client.keys()
+    assert replace(key, secret_key="") in list(client.keys())
     rotated = client.rotate_key(cited)
     assert holding(client, key.access_key, rotated.secret_key).read(f"{cited}@paper/other") == b"other"
     with pytest.raises(varve.Denied):
