@@ -12,6 +12,8 @@ Each new store relieves an old one of its own zone, so the pack may stop at any 
 
 **Cost.** A 6+3 stripe takes three entries in place of one, and six of its shards are read once more. That was not timed. A move that is interrupted leaves its packs in two cells, as a split does.
 
-**What is left.** A drain still replaces in one entry all of a pack's shards that lie on draining nodes. That is more than the pack can lose only if an operator drains so many of its machines at once.
+**Drains had the same hole**, in 120cca21 too, if more of a pack's nodes drained at once than it can lose. Their jobs now have the same bound and the same reading, and the next pass moves the rest.
+A drain goes on without that reading if the leader changes just then, or a new store does not answer. The shards of two entries would then both have to be lost unseen.
 
 **Test.** `TestAPackOutlastsNewStoresThatLoseWhatBalancingSendsThem`. The mutants `move-all-shards-at-once`, which is the code as it was, and `move-on-from-unread-shards` fail it.
+For drains it is `TestAPackOutlastsNewStoresThatLoseWhatADrainSendsThem`, with the mutants `drain-all-shards-at-once` and `drain-on-from-unread-shards`.

@@ -129,6 +129,7 @@ func (c *batch) rounds(ctx context.Context) error {
 				return err
 			}
 		}
+		c.readBackUnfinished(ctx, stored)
 		if len(stored) == 0 && len(c.tasks) > 0 {
 			idle++
 			pause(ctx, pollInterval)

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/blocks"
@@ -21,10 +22,12 @@ import (
 // readBackBytes bounds what one call has a store read, beyond its first shard.
 const readBackBytes = 8 << 20
 
+func mostInOneEntry(pack *blockpb.Pack) int { return max(1, int(pack.Scheme.Parity)) }
+
 // moveInSteps makes the same moves for some packs of one layout, and reports whether it has made them all for any.
 func (p *planner) moveInSteps(ctx context.Context, group uint64, needs []*pb.Need, moves []cluster.Move) bool {
 	for len(moves) > 0 && len(needs) > 0 {
-		count := min(len(moves), max(1, int(needs[0].Pack.Scheme.Parity)))
+		count := min(len(moves), mostInOneEntry(needs[0].Pack))
 		c := &batch{planner: p, group: group, rank: blocks.RankBalance}
 		for _, need := range needs {
 			c.enlistMoves(need, moves[:count])
@@ -40,6 +43,19 @@ func (p *planner) moveInSteps(ctx context.Context, group uint64, needs []*pb.Nee
 		}
 	}
 	return len(needs) > 0
+}
+
+// readBackUnfinished is for packs that have more shards to move, as when several of their nodes drain. The next pass moves those.
+func (c *batch) readBackUnfinished(ctx context.Context, stored []*task) {
+	var jobs []*repairpb.Job
+	for _, t := range stored {
+		if len(t.job.Places) < len(t.need.Shards) && len(t.need.Shards) > mostInOneEntry(t.job.Pack) && slices.Contains(c.entered, t.job) {
+			jobs = append(jobs, t.job)
+		}
+	}
+	if !c.readBack(ctx, c.group, jobs) {
+		c.tally.fail(len(jobs), errs.New(errs.Unavailable, "new shards could not be read after their entry"))
+	}
 }
 
 func packAfter(job *repairpb.Job) *blockpb.Pack {

@@ -13,18 +13,27 @@ import (
 	"github.com/tidewater-imaging/varve/proto/repairpb"
 )
 
-// jobFor chooses stores for a need's shards, or for as many of them as the cluster has places for. The job's
+// jobFor chooses stores for a need's shards, or for as many of them as the cluster has places for and one entry may move (steps.go). The job's
 // shards have no names yet.
 func jobFor(m *cluster.Map, need *pb.Need, usable func(node uint32) bool) (*repairpb.Job, error) {
 	places := need.Shards
 	stores, err := storesFor(m, need, places, usable)
-	if err != nil && len(places) > 1 {
+	most := mostInOneEntry(need.Pack)
+	if need.Lost {
+		most = len(places)
+	}
+	if err != nil && len(places) > 1 || len(places) > most {
+		whole := stores
 		places, stores = nil, nil
 		for _, place := range need.Shards {
 			more := append(slices.Clone(places), place)
-			if found, err := storesFor(m, need, more, usable); err == nil {
+			found, err := storesFor(m, need, more, usable)
+			if err == nil && len(more) <= most {
 				places, stores = more, found
 			}
+		}
+		if len(stores) == 0 && len(whole) > 0 {
+			err = errs.New(errs.Unavailable, "no shard of a pack can move before the others")
 		}
 	}
 	if len(stores) == 0 {
