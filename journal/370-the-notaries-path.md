@@ -46,12 +46,52 @@ A check that is slow is followed by a note, so a group that lacks holders still 
 
 It uses the gateway's rule (`base/beat`), with the leader's own rate, strain, and the time by which its quickest commits exceed their best. So a leader with under 1,000 requests a second and idle cores waits for nothing.
 
+## What each change gains
+
+`publish.json` at load 1, on 3 meta nodes, 4 gateways and 12 stores of one 32-core machine, with a round trip of 3.1 ms and the data in memory. Each row takes one change away, in **one run of 8 s**.
+Runs that should be alike differ by 4 ms in the median, so only the stages' means say much. Times are in ms.
+
+| | publish: p50; p99 | fresh read: p50 | leader's queue | notaries | apply and check | a read's round | µs of CPU a commit |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| all changes | 32.9; 70 | 24.3 | 2.7 | 5.8 | 2.0 | 6.7 | 1,168 |
+| the same, with the beat blind to the rate | 29.0; 47 | 21.4 | 2.1 | 4.9 | 1.4 | 5.5 | 1,031 |
+| the same, with twice the weight on it | 28.5; 44 | 21.2 | 2.1 | 4.8 | 1.3 | 5.4 | 987 |
+| the leader's beat always at its full length | 30.2; 56 | 22.3 | 2.4 | 5.1 | 1.5 | 5.8 | 1,062 |
+| no overlap of notes and calls | 32.2; 49 | 22.3 | 2.4 | **7.9** | 1.3 | 6.2 | 1,016 |
+| no read check | 28.3; 46 | **25.6** | 2.0 | 4.8 | 1.4 | **10.0** | 1,029 |
+| no [applying ahead](371-applying-ahead.md) | **34.5**; 57 | 22.0 | 2.4 | 5.0 | **6.1** | 5.5 | 1,035 |
+| all changes, on the disk | 38.2; 67 | 24.8 | 2.6 | 7.2 | 1.8 | 6.6 | 1,201 |
+| no additions, on the disk | 36.1; 62 | 23.4 | 2.5 | 7.5 | 1.7 | 6.2 | 1,154 |
+
+So the overlap gains 3 ms, the read check 4.5, and applying ahead 4.7. **Additions gain next to nothing with 200 namespaces**, and are for the thousands. The leader's beat gains nothing at this load, where strain or the queue
+seems to keep it at its full length. A run with no beat at all was not made on a quiet machine, and the spare notary was not measured by itself.
+
+All of it, with the gateway's changes, against 120cca21 in turn. These are three runs of 30 s each, in their order, and no answer was wrong. The host withheld much time in the first pair.
+
+| | 120cca21 | now | ratio of the medians |
+| --- | --- | --- | --- |
+| load 1: publish, p50 | 79.6, 55.6, 52.9 | 34.6, 31.9, 32.6 | 0.59 |
+| its p99 | 1,348, 117, 97 | 150, 55, 77 | 0.66 |
+| copy, p50 | 2,482, 309, 119 | 47.9, 43.7, 44.7 | 0.14 |
+| its p99 | 7,664, 4,678, 658 | 799, 78, 123 | 0.03 |
+| fresh read, p50 | 56.1, 44.8, 42.4 | 25.4, 23.3, 24.3 | 0.54 |
+| read of a snapshot, p50 | 55.4, 44.3, 41.4 | 13.4, 12.2, 12.8 | 0.29 |
+| µs of CPU a commit | 936, 806, 799 | 1,043, 1,087, 1,025 | **1.29** |
+| load 0.05: publish, p50 | 28.7, 27.4, 27.5 | 18.2, 18.1, 17.7 | 0.66 |
+| read of a snapshot, p50 | 20.7, 19.7, 20.3 | 10.8, 10.7, 10.5 | 0.53 |
+| µs of CPU a commit | 4,012, 3,471, 3,782 | 5,164, 5,229, 4,934 | **1.37** |
+
+The old build was slower here than when it was first measured, at 40 to 46 ms, and its copies fell behind. That flatters the ratios at load 1, where no run of either build held.
+
 ## How it meets the rest
 
 No entry, row or answer changes, so expiry, transactions, repeats, copies, names, quotas, access keys, mirrors and the backup see nothing of it. A recovery's fence is a note like any other.
 On a full disk additions use room that the files have already, and if those could not grow, records are written as before. In a mixed cluster no addition is made, and 120cca21 knows read checks and overlapping calls.
 
 ## What is left
+
+On separate machines the notaries' stage did not get shorter: 6.1 ms, in a run whose round trip was 3.4 ms where it had been 1.9. Messages and syncs a commit rose by over a third, since a leader has more turns, and each calls four notaries.
+One sync for both copies, or a read check that rides on a note's call, would be the next things to try.
 
 `slow-notaries-leave-commits-unknown` stays open. A commit still waits for a sync that is under way and its own, at the log and again at the notaries, and four syncs of over 2.5 s outlast its 10 s.
 To overlap the syncs of one file would pass the test, whose disk only sleeps, and do little on a disk that is really saturated. Longer time-outs would have to go through the gateway and every client.

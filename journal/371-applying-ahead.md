@@ -19,7 +19,9 @@ A rise of the level can, since it is dropped like any other write. If an entry i
 
 What `Applied` tells the node, such as garbage and progress, is taken at each entry's end and kept until its commit. Garbage from an entry that was never committed would else be erased.
 
-## Cost
+## Gain and cost
+
+At a round trip of 3.1 ms, the apply and the check together fell from 6.1 ms to about 1.4. [370](370-the-notaries-path.md) has the runs.
 
 In a profile of `publish.json` at 6,400 commits a second, copying and redoing the writes, the second batch and the extra `Finish` took about 0.65 s of the servers' 41, or 1.6%. A large group that keeps a tally looks up its cold rows twice, which was not measured.
 

@@ -21,6 +21,17 @@ The followers' part keeps Raft's least time-out of ten ticks, and only leaves ou
 
 A process that stalls *whole* for 0.6 to 1 s now loses all its groups, where it lost a growing share of them.
 
+## What was seen
+
+On simulated time, all 30 groups of a node that is cut off or deaf have another leader within 0.7 s, and within 0.9 s if its link falls ever further behind. At first a few of them split their votes, since Raft's own clock ran out
+just in the other follower's turn. It now stands still while they take turns.
+
+On real processes there is only one run of each, at 2,000 commits a second on a machine that was far too busy, and before the last two fixes. With the leader paused for 4 s, the worst second's p99 during the pause was 860 ms.
+Behind 2 Mbit/s it was 1,556 ms, though no second was without commits. Idle groups had stayed with that leader, and are now woken. With a follower paused it was 227 ms, where calm seconds had 30 to 140.
+
+**Not done.** Nothing was changed for a leader whose syncs are slow, nor for a follower's return, and elections under overload were not counted against 120cca21. For the return, look first at `catchUpBytesPerTurn`,
+which lets one turn of the leader's loop read 1 MiB. A node whose groups are all idle is still found only by a request's 1.5 s.
+
 ## How it meets the rest
 
 Only time depends on it. A request that is recalled goes on under its own ID, as after a time-out. The stamps, the word to stand early and the news for gateways all wait for level 3.

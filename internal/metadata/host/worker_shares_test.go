@@ -146,8 +146,10 @@ func TestTheLongJobsOfAnyNumberOfKeysLeaveAWorkerForLookupsAndTakeTurns(t *testi
 		letGo, open := make(chan struct{}), make(chan struct{})
 		close(open)
 		busy, lookup := make([]stuckJobs, keys), &stuckJobs{letGo: open}
+		for key := range busy {
+			busy[key].letGo = letGo
+		}
 		for job := range uint64(keys * each) {
-			busy[job/each].letGo = letGo
 			shares.add(sharer{job / each, 1 + job/each}, &busy[job/each], false, time.Hour)
 		}
 		shares.add(sharer{keys, keys + 1}, lookup, true, time.Second)
