@@ -11,7 +11,7 @@
 | The store checks its index against its folders, and nobody sends names | Quickest. But a shard that the index itself has lost would not be found, which narrows a promise. |
 | **Names as before, answered from the index and a listing** | Chosen. Only the seeks go, which were all of the cost. |
 
-A listing has the names in `large/`, as hashes, and each segment's length. A shard that it lacks is opened, since it may only be newer. The asker says how old a listing may be: `ok-to-stop` allows none from before it began,
+A listing has the names in `large/`, as hashes, and each segment's length. A shard that it lacks is opened, since it may only be newer. The asker says how old a listing may be: `ok-to-stop` allows none that had ended before it began,
 and inventory checks allow a minute, so that thousands of namespaces share one. An answer opens 64 shards at most, and says how many names are left over.
 
 ## The verified point

@@ -106,6 +106,7 @@ func (s *stranger) storeRequests() []peerRequest {
 		{kind: kind + 4, message: &storepb.List{Format: 2, Name: name, Limit: 5}},
 		{kind: kind + 5, message: &storepb.GetMany{Format: 2, Gets: []*storepb.Get{get, get}}},
 		{kind: kind + 8, message: &storepb.Lacks{Format: 2, Names: slices.Concat(name, fresh)}},
+		{kind: kind + 12, message: &storepb.Lacks{Format: 2, Names: slices.Concat(name, fresh)}},
 		{kind: transport.KindUpkeep, reach: governs, message: &upkeeppb.EraseOrder{Format: 1, Names: fresh}},
 		{kind: transport.KindUpkeep + 1, reach: writes, message: &upkeeppb.Move{Format: 2, Loads: []*upkeeppb.Move_Load{load}}},
 		{kind: transport.KindRepair, reach: writes, message: &repairpb.Batch{Format: 1, Namespace: s.ns.Id, Jobs: []*repairpb.Job{job}}},

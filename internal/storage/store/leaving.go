@@ -25,7 +25,8 @@ func (c *Client) TellLeaving(to transport.Peer, names []byte) {
 
 func (s *Store) serveLeaving(_ transport.Peer, request []byte, reply transport.Reply) {
 	var told storepb.Lacks
-	sound := told.UnmarshalVT(request) == nil && len(told.Names)%block.ShardNameBytes == 0 && len(told.Names) <= MaxAsked*block.ShardNameBytes
+	sound := told.UnmarshalVT(request) == nil && told.Format == wireFormat &&
+		len(told.Names)%block.ShardNameBytes == 0 && len(told.Names) <= MaxAsked*block.ShardNameBytes
 	if reply != nil {
 		reply(transport.Raw(nil), nil)
 	}
