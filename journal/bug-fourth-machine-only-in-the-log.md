@@ -21,6 +21,9 @@ A group without a set hears from every voter, so one disk that knows is enough. 
 
 **What is left** is the proof's case: all three disks are from before the fourth machine was admitted. A voter whose disk has no room for the map is done without, as for every other saving of it, since more machines are the way out of a full cluster.
 
+**Found in review.** A sponsor at first remembered only that it had once had such a map saved. But a cluster that shrinks to three machines gives its set up, and its next fourth machine
+met the same gap. The sponsor now remembers which machines were saved, and waits again unless four of those are left (`mayHaveGrown`). That was found by reading, and no loss was reproduced.
+
 **Cost.** The first join that a node sponsors waits for one more sync.
 
 **Tests.** The first test takes its images at once again, and also demands that they have the machine. `TestOneVoterThatHasHeardOfAFourthMachineMakesTheOthersWait`, the clause `go-by-the-own-map`, and `KNOWERS` in `model/notary.pml`.

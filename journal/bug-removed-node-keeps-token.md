@@ -12,4 +12,4 @@ So only something that an operator gives to each remaining machine, outside its 
 
 **The fix.** That change used to stop the cluster. The token now rolls, with two valid for a time. The door stays open until an operator has rolled it.
 
-**Test.** `TestARemovedMachineCannotWorkOutTheSecretOfALaterKey` used to be expected to fail, with no change of the token. It now makes one, and then tries the old token on every door.
+**Test.** `TestARemovedMachineCannotWorkOutTheSecretOfALaterKey` used to be expected to fail, with no change of the token. It now makes one, and then tries the old token on the links, the native API, S3 and the console. Just before its end that token must still open the last three, or a refusal would show nothing.

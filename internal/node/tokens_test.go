@@ -3,6 +3,8 @@ package node_test
 import (
 	"errors"
 	"io"
+	"net/http"
+	"net/url"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -24,14 +26,68 @@ func (f *tokenFile) read() (token, next trust.Token, _ error) {
 	return tokens[0], tokens[1], nil
 }
 
-func TestARemovedMachineCannotWorkOutTheSecretOfALaterKey(t *testing.T) {
-	l, old, next, files := locked{site: newSite(t)}, trust.NewToken(), trust.NewToken(), make([]tokenFile, 3)
+// lockedByFiles starts three nodes, each with its own file.
+func lockedByFiles(t *testing.T, token trust.Token) (locked, []tokenFile) {
+	l, files := locked{site: newSite(t)}, make([]tokenFile, 3)
 	open := l.found("abc")
 	for i, p := range open {
-		files[i].write(old, "")
+		files[i].write(token, "")
 		p.ReadTokens = files[i].read
 	}
-	l.lock(old, open)
+	l.lock(token, open)
+	return l, files
+}
+
+// doorsOpenedBy returns those of a node that take a secret.
+func (l locked) doorsOpenedBy(key client.Key, p *process) (doors []string) {
+	for _, line := range []string{"POST /v1/ListKeys", "GET /tiles?location"} {
+		if l.send(key, p, line, nil).status != http.StatusForbidden {
+			doors = append(doors, line)
+		}
+	}
+	_, cookies := l.visitConsole(p, nil, "POST sign-in", url.Values{"access_key": {key.AccessKey}, "secret_key": {key.SecretKey}})
+	if len(cookies) > 0 {
+		doors = append(doors, "the console")
+	}
+	return doors
+}
+
+func TestAGatewayThatJoinsWithAnOldTokenFileGivesTrueSecretsAndDeniesNone(t *testing.T) {
+	old, next := trust.NewToken(), trust.NewToken()
+	l, files := lockedByFiles(t, old)
+	successor, err := trust.NewAuthority(next)
+	must(t, err)
+	for i := range files {
+		files[i].write(old, next)
+	}
+	l.await("the nodes have read their files", func() bool {
+		rotation, err := l.admin.RotateToken(t.Context(), successor.ID())
+		return err == nil && len(rotation.NodesWithoutNext) == 0
+	})
+	onNext := l.newKey("on-next", client.KeyOptions{Admin: true})
+	late := l.startBareGateway(l.first)
+
+	for _, line := range []string{"POST /v1/ListKeys", "GET /tiles?location"} {
+		if got := l.send(onNext, late, line, nil); got.status != http.StatusServiceUnavailable {
+			t.Errorf("%s with a secret of the next token gives %d %s", line, got.status, got.body)
+		}
+	}
+	made, err := l.clientWith(l.first, late).CreateKey(t.Context(), "made", client.KeyOptions{Admin: true})
+	must(t, err)
+	rotated, err := l.clientWith(l.first, late).RotateKey(t.Context(), "on-next", 0)
+	must(t, err)
+	rotation, err := l.admin.RotateToken(t.Context(), successor.ID())
+	must(t, err)
+	for _, key := range []client.Key{made, rotated} {
+		if _, err := l.clientWith(key, l.nodes[0]).ListKeys(t.Context()); err != nil || !slices.Contains(rotation.KeysOnOld, key.Name) {
+			t.Errorf("the secret that it gave to %s gives %v elsewhere, and the old token's keys are %q", key.Name, err, rotation.KeysOnOld)
+		}
+	}
+}
+
+func TestARemovedMachineCannotWorkOutTheSecretOfALaterKey(t *testing.T) {
+	old, next := trust.NewToken(), trust.NewToken()
+	l, files := lockedByFiles(t, old)
 	removed := l.startBareGateway(l.first)
 	must(t, removed.stop())
 	l.await("it is removed", func() bool {
@@ -63,6 +119,9 @@ func TestARemovedMachineCannotWorkOutTheSecretOfALaterKey(t *testing.T) {
 	early := l.newKey("early", client.KeyOptions{Admin: true})
 	_, err = l.clientWith(early, l.nodes[2]).ListKeys(t.Context())
 	must(t, err)
+	if doors := l.doorsOpenedBy(client.Key{AccessKey: early.AccessKey, SecretKey: stolen.Secret(early.AccessKey)}, l.nodes[2]); len(doors) != 3 {
+		t.Fatalf("the old token opens only %q before its end, so a refusal afterwards would show nothing", doors)
+	}
 	files[2].write(old, next)
 	if on := awaitNodes(l.admin, nil, all).KeysOnOld; !slices.Contains(on, "early") || !slices.Contains(on, "admin") {
 		t.Errorf("the keys of the old token are given as %q", on)
@@ -82,6 +141,9 @@ func TestARemovedMachineCannotWorkOutTheSecretOfALaterKey(t *testing.T) {
 		for _, key := range []client.Key{later, early, rotated, l.first} {
 			if _, err := l.clientWith(client.Key{AccessKey: key.AccessKey, SecretKey: stolen.Secret(key.AccessKey)}, p).ListKeys(t.Context()); client.Code(err) != client.Denied {
 				t.Errorf("the old token's secret for %s gives %v at %s", key.AccessKey, err, p.Name)
+			}
+			if doors := l.doorsOpenedBy(client.Key{AccessKey: key.AccessKey, SecretKey: stolen.Secret(key.AccessKey)}, p); len(doors) > 0 {
+				t.Errorf("the old token's secret for %s opens %q at %s", key.AccessKey, doors, p.Name)
 			}
 		}
 		if again, err := dial(t.Context(), p.Advertise); err == nil {

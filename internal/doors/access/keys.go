@@ -67,7 +67,7 @@ func (g *Guard) create(ctx context.Context, made *clusterpb.Key) (*varvepb.Key, 
 	key, err := g.change(ctx, nil, func(m *cluster.Map) (*clusterpb.Key, error) {
 		earlier := m.Key(made.AccessKey)
 		if earlier == nil {
-			made.Secret = firstSecret(m)
+			made.Secret = g.firstSecret(m)
 			return made, bind.CheckMeant(ctx, m, cluster.GrantsOf(made)...)
 		}
 		if earlier.Name != made.Name || earlier.Revoked || earlier.Secret.GetGeneration() >= rotatedGenerations {

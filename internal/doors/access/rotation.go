@@ -50,7 +50,7 @@ func (g *Guard) RotateKey(ctx context.Context, r *varvepb.RotateKeyRequest) (*va
 		if until != 0 {
 			key.PreviousSecret = key.Secret
 		}
-		next.TokenId = firstSecret(m).GetTokenId()
+		next.TokenId = g.firstSecret(m).GetTokenId()
 		key.Secret = next.CloneVT()
 		return key, nil
 	})

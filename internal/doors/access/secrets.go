@@ -47,12 +47,29 @@ func (g *Guard) holds(key *clusterpb.Key, secret secretID) bool {
 
 // firstSecret is that of a key which is made now. A late copy of the request that made a key could make it again once it has been
 // revoked and forgotten. It then has another secret, which nobody is told.
-func firstSecret(m *cluster.Map) *clusterpb.Secret {
-	secret := &clusterpb.Secret{Generation: m.KeysForgottenEpoch(), TokenId: m.Key(cluster.Anonymous).GetSecret().GetTokenId()}
+func (g *Guard) firstSecret(m *cluster.Map) *clusterpb.Secret {
+	secret := &clusterpb.Secret{Generation: m.KeysForgottenEpoch(), TokenId: newestToken(m)}
+	if secret.TokenId != "" {
+		// A node that has joined with an old file lacks that token, and the record must name the one that the secret follows from.
+		secret.TokenId = g.ring.Find(secret.TokenId).ID()
+	}
 	if secret.SizeVT() == 0 {
 		return nil
 	}
 	return secret
+}
+
+// newestToken is the ID of the one that new secrets are to follow from. It is empty until the token first changes.
+func newestToken(m *cluster.Map) string { return m.Key(cluster.Anonymous).GetSecret().GetTokenId() }
+
+// Unproved returns the refusal for a secret that has not been proved, unless this node lacks the token by which to check it.
+func (g *Guard) Unproved(accessKey string, refusal error) error {
+	m := g.maps.Map()
+	id := keyIn(m, accessKey).GetSecret().GetTokenId()
+	if g.Open() || id == "" || id != newestToken(m) || g.ring.Find(id).ID() == id {
+		return refusal
+	}
+	return errs.New(errs.Unavailable, "this node's token file lacks the cluster's next token, which the key's secret follows from")
 }
 
 // proofsOf returns those that an access key can be shown by, the newest first. It says nothing of whether there is such a key.
@@ -60,7 +77,7 @@ func (g *Guard) proofsOf(accessKey string) []Proof {
 	m := g.maps.Map()
 	key := keyIn(m, accessKey)
 	if key == nil {
-		return []Proof{{accessKey, g.idOf(firstSecret(m))}}
+		return []Proof{{accessKey, g.idOf(g.firstSecret(m))}}
 	}
 	proofs := []Proof{{accessKey, g.idOf(key.Secret)}}
 	if key.PreviousUntilUnix != 0 {
@@ -177,7 +194,7 @@ func (g *Guard) ProveSecret(ctx context.Context, accessKey, given string) (Proof
 		return g.Open() || subtle.ConstantTimeCompare([]byte(given), []byte(secret)) == 1
 	})
 	if !proved {
-		return Proof{}, errs.New(errs.Denied, "the access key and its secret are not of this cluster, or do not go together")
+		return Proof{}, g.Unproved(accessKey, errs.New(errs.Denied, "the access key and its secret are not of this cluster, or do not go together"))
 	}
 	return proof, nil
 }

@@ -84,7 +84,7 @@ func (g *Guard) FollowLink(ctx context.Context, token string) (Proof, *varvepb.K
 	accessKey, _, _ := strings.Cut(token, ".")
 	proof, proved := g.Prove(ctx, accessKey, func(secret string) bool { return hmac.Equal([]byte(token), []byte(linkToken(accessKey, secret))) })
 	if !proved || g.Open() {
-		return Proof{}, nil, errs.New(errs.Denied, "this link opens nothing: it has been cut short, or has ended")
+		return Proof{}, nil, g.Unproved(accessKey, errs.New(errs.Denied, "this link opens nothing: it has been cut short, or has ended"))
 	}
 	if _, err := g.Caller(ctx, proof); err != nil {
 		return Proof{}, nil, err

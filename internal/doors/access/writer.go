@@ -113,11 +113,14 @@ func (w Writer) Screen(err error) error {
 	case failure.Code == errs.Full:
 		failure = failure.CloneVT()
 		failure.Message = fmt.Sprintf("there is no room for this in %s, whose admin can see why; nothing was applied", w.namespace)
+	case failure.Code == errs.Overloaded:
+		failure = failure.CloneVT()
+		failure.Message = fmt.Sprintf("the cluster is too busy for this just now, or too much is open in the transactions of %s", w.namespace)
 	case slices.ContainsFunc(failure.Paths, hidden):
 		failure = failure.CloneVT()
 		failure.Paths, failure.Message = slices.DeleteFunc(failure.Paths, hidden), "a file beyond this key's limits stands in the way"
 	default:
-		return err
+		return w.caller.Screen(w.namespace, err)
 	}
 	return failure
 }

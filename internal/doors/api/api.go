@@ -146,7 +146,7 @@ func methodFor[Req, Resp any, In message[Req], Out message[Resp]](maxBytes int64
 		}
 		response, err := serve(access.While(ctx, permit), caller, request)
 		if err != nil {
-			return err
+			return caller.Screen(namespace, err)
 		}
 		if namesFound(request) {
 			nameFound(ctx, w)

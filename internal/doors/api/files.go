@@ -48,7 +48,7 @@ func (d *door) getFile(w http.ResponseWriter, r *http.Request, caller access.Cal
 	}
 	download, partial, err := d.openFile(r, allowed, read.Address{Namespace: namespace, Ref: ref, Path: path})
 	if err != nil {
-		return err
+		return caller.Screen(namespace, err)
 	}
 	defer download.Close()
 	nameFound(r.Context(), w)

@@ -72,6 +72,8 @@ func (d *door) list(ctx context.Context, c access.Caller, r *varvepb.ListRequest
 	switch {
 	case err != nil:
 		return nil, err
+	case page.GetFolder() != "" && !c.KnowsFolder(r.Namespace, r.Ref, page.Folder):
+		return nil, access.ErrOtherFolder(r.Ref)
 	case len(r.Paths) == 0:
 		return page, checkUnderstood(ctx, page.GetFolder(), r.Prefix)
 	case c.Allows(access.ToRead(r.Namespace, r.Ref, "")):
@@ -111,8 +113,12 @@ func diffReader(ctx context.Context, c access.Caller, r *varvepb.DiffRequest) er
 
 func (d *door) diff(ctx context.Context, c access.Caller, r *varvepb.DiffRequest) (*varvepb.DiffResponse, error) {
 	page, err := d.gateway.Reads.Diff(ctx, r)
+	folder := page.GetFolder()
+	if folder != "" && !c.KnowsFolder(r.Namespace, r.FromRef, folder) && !c.KnowsFolder(r.Namespace, r.ToRef, folder) {
+		return nil, access.ErrOtherFolder("one side of the diff")
+	}
 	if err == nil {
-		err = checkUnderstood(ctx, page.GetFolder(), r.Prefix)
+		err = checkUnderstood(ctx, folder, r.Prefix)
 	}
 	if err != nil {
 		return nil, err
@@ -233,7 +239,7 @@ func snapshotsReader(ctx context.Context, c access.Caller, r *varvepb.ListSnapsh
 	return partReader(ctx, c, r.Namespace)
 }
 
-// listSnapshots shows a limited key those that it was given, in one page.
+// listSnapshots shows a limited key those that it was given, in one page. Their labels may name anything, as a commit's may.
 func (d *door) listSnapshots(ctx context.Context, c access.Caller, r *varvepb.ListSnapshotsRequest) (*varvepb.ListSnapshotsResponse, error) {
 	if c.Sees(r.Namespace) {
 		return d.gateway.Reads.ListSnapshots(ctx, r)
@@ -245,7 +251,9 @@ func (d *door) listSnapshots(ctx context.Context, c access.Caller, r *varvepb.Li
 		}
 		snapshot, err := d.findSnapshot(ctx, r.Namespace, name)
 		if err == nil {
-			shown.Snapshots = append(shown.Snapshots, snapshot)
+			shown.Snapshots = append(shown.Snapshots, &varvepb.Snapshot{
+				Name: name, Version: snapshot.Version, CreatedUnixMs: snapshot.CreatedUnixMs, CommittedUnixMs: snapshot.CommittedUnixMs, Folder: snapshot.Folder,
+			})
 		} else if !errs.Is(err, errs.NotFound) {
 			return nil, err
 		}

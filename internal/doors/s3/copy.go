@@ -62,7 +62,7 @@ func (r *request) findSource(detail pb.Detail) (*source, error) {
 		return nil, err
 	}
 	if s.Download, err = r.openVersion(r.gateway.Reads.Peek, s.address(detail), versionID); err != nil {
-		return nil, s.explainAbsence(err)
+		return nil, s.explainAbsence(r.caller.Screen(s.namespace, err))
 	}
 	if r.checkRead(s.Download, copySourcePrefix) != nil {
 		return nil, s3err.GetAPIError(s3err.ErrPreconditionFailed)

@@ -168,7 +168,7 @@ func (r *request) serve() (err error) {
 	if err := r.authorize(op); err != nil {
 		return err
 	}
-	return op.serve(r)
+	return r.caller.Screen(r.namespace, op.serve(r))
 }
 
 func (r *request) authorize(op *operation) error {

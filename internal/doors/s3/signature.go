@@ -115,7 +115,10 @@ func (r *request) prove(accessKey string, check func(secret string) error) error
 	if wrong != nil && r.viewTabsAsSpaces() {
 		r.proof, _ = r.guard.Prove(r.ctx, accessKey, shows)
 	}
-	return wrong
+	if wrong != nil {
+		return r.guard.Unproved(accessKey, wrong)
+	}
+	return nil
 }
 
 // viewTabsAsSpaces reports whether any header has a tab. Some SDKs sign that as it is, and others, such as botocore, as a space.

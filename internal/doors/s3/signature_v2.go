@@ -44,7 +44,7 @@ func (r *request) checkOldPresignature() (accessKey string, err error) {
 		return hmac.Equal([]byte(base64.StdEncoding.EncodeToString(mac.Sum(nil))), []byte(signature))
 	})
 	if !proved {
-		return "", s3err.GetAPIError(s3err.ErrSignatureDoesNotMatch)
+		return "", r.guard.Unproved(accessKey, s3err.GetAPIError(s3err.ErrSignatureDoesNotMatch))
 	}
 	// Nothing shows whether the URL was made with a prefix, which its holder has then left out.
 	if r.Method == http.MethodGet && r.key == "" && !r.query.Has("location") && !r.query.Has("versioning") && !r.query.Has("acl") {

@@ -113,8 +113,8 @@ type Member struct {
 	doubts chan *membershippb.Doubt
 	// applications bounds the joins that are on their way to the root.
 	applications chan struct{}
-	// growthSaved says that the root's voters have saved a map with machines enough for notaries.
-	growthSaved atomic.Bool
+	// savedMachines are those of a map that the root's voters have saved, and that has enough of them for notaries.
+	savedMachines atomic.Pointer[[]transport.Peer]
 
 	// lowAgreedAt is when the record last said of the log's disk what was so. Only keepRecord uses it.
 	lowAgreedAt time.Time

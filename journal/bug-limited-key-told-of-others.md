@@ -1,0 +1,23 @@
+# Errors and labels told a limited key of what lies beyond its limit
+
+Found by: an independent reader of [430](430-limited-keys.md), who held each text of the namespace and each newer field against a folder's key. No file's bytes showed.
+
+| who | was told |
+| --- | --- |
+| a folder's key that names another folder's snapshot | that folder's name, in a listing, a diff and two errors |
+| a folder's writer in another's transaction or branch | the path for which a large change had failed |
+| a folder's writer who is refused as `overloaded` | how many bytes the namespace has staged |
+| a share's holder, and every reader of a publication | the snapshot's labels, which its page does not show, and which may name an input under embargo |
+
+**Cause.** Errors were screened only by their lists of paths, and only for writes. The listing of snapshots passed each record on whole, and labels and folders' snapshots came later.
+
+**Fix.** That listing is built anew, as the others are. `Caller.Screen` takes the failures of reads too, on both doors. It knows three texts by their words, since a replica of level 2 must go on giving
+the same. A field in the error would be sturdier, and is for the next level.
+
+**What is left.** A folder's key can try a name, and learn whether it is a snapshot's or a branch's. A merge's dry run tells it whether the whole branch has over 10,000 conflicts. And a key that is given
+an expired key's name takes that one's commits in its folder for its own, and so sees their messages.
+
+**Test.** `TestNoErrorOrLabelTellsALimitedKeyOfAnotherFolder`. The second and third rows were found by reading, and `TestAFoldersWriterIsNotToldWhatStoppedOthers` gives their texts to the screen.
+A large change is tried before it is carried out, so it ends its transaction only in a race, which no run has shown.
+
+**Cost.** None for a request that succeeds.
