@@ -1,8 +1,11 @@
 package consensus
 
 import (
+	"strings"
 	"sync/atomic"
 	"testing"
+
+	"github.com/tidewater-imaging/varve/internal/metadata/tables/disktest"
 )
 
 const keptTestLimit = leastMaxLogBytes
@@ -27,13 +30,19 @@ func missMuch(t *testing.T, config Config) (c *cluster, away int) {
 	return c, away
 }
 
-// comesBack reports whether the follower caught up from the log alone. A snapshot has its machine opened a second time.
+// comesBack reports whether the follower caught up from the log alone. Any snapshot begins with a file to import.
 func (c *cluster) comesBack(away int) (byLog bool) {
-	opens := c.nodes[away].opens.Load()
+	var imported atomic.Bool
+	c.nodes[away].fs.SetHook(func(op disktest.Op, path string) error {
+		if op == disktest.Create && strings.Contains(path, "import") {
+			imported.Store(true)
+		}
+		return nil
+	})
 	c.start(away)
 	c.commit(1, 5, 0)
 	c.verify(1, 1, 2, 3)
-	return c.nodes[away].opens.Load() == opens+1
+	return !imported.Load()
 }
 
 func (c *cluster) awaitShortLogs(nodes ...int) {
