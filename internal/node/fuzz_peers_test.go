@@ -167,7 +167,7 @@ func (s *stranger) requests() []peerRequest {
 	}...)
 }
 
-const peerRequests, backedUpGroup = 51, 5
+const peerRequests, backedUpGroup = 52, 5
 
 // backedUpEntry has a record with one empty entry, for a namespace that the yard lacks.
 func backedUpEntry() *backuppb.Parcel {
