@@ -45,7 +45,9 @@ func (s *site) checkBranch(ctx context.Context, listed *pb.Transaction) error {
 
 // beginBranch makes an empty one, in place of any that an earlier run has left.
 func (j *job) beginBranch(ctx context.Context, branch *pb.Transaction) (id uint64, _ error) {
-	outcome, err := j.apply(ctx, &pb.ImportRequest{Step: &pb.ImportRequest_Begin{Begin: &pb.ImportBegin{Branch: branch}}})
+	begun := branch.CloneVT()
+	begun.MergeState = "" // It means nothing in another cluster, and one of level 2 would refuse the field.
+	outcome, err := j.apply(ctx, &pb.ImportRequest{Step: &pb.ImportRequest_Begin{Begin: &pb.ImportBegin{Branch: begun}}})
 	return outcome.GetBranchId(), j.explainSkipped(ctx, branch.Ref, branch.Base, err)
 }
 

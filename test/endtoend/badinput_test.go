@@ -62,6 +62,11 @@ func methods() []string {
 	return names
 }
 
+// needsNoArgument includes RotateToken, which without a token's ID only checks the cluster's level.
+func needsNoArgument(method string) bool {
+	return slices.Contains([]string{"Status", "ListNamespaces", "ListNodes", "ListKeys", "ListPublications", "GetUpgrade", "FinishUpgrade", "RotateToken"}, method)
+}
+
 func TestMalformedRequestsAreInvalid(t *testing.T) {
 	b, wantUnharmed := newBesieged(t)
 	defer wantUnharmed()
@@ -71,7 +76,7 @@ func TestMalformedRequestsAreInvalid(t *testing.T) {
 		}
 		wantInvalid(t, method+" in broken protobuf", scene.Send(t, http.MethodPost, b.api+method, []byte{0x0a, 0x7f}, "Content-Type", varvepb.ContentType))
 		wantInvalid(t, method+" by GET", scene.Send(t, http.MethodGet, b.api+method, nil))
-		if !slices.Contains([]string{"Init", "RecoverRoot", "Status", "ListNamespaces", "ListNodes", "ListKeys", "GetUpgrade", "FinishUpgrade"}, method) {
+		if method != "Init" && method != "RecoverRoot" && !needsNoArgument(method) {
 			wantInvalid(t, method+" of nothing", scene.Send(t, http.MethodPost, b.api+method, []byte("{}")))
 		}
 	}

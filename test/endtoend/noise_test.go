@@ -59,7 +59,7 @@ func TestRandomBytesOnEveryRouteAreRefused(t *testing.T) {
 			}
 			// Unknown fields are skipped, so a method that needs no argument may well succeed.
 			err := scene.Send(t, http.MethodPost, b.api+route, body, "Content-Type", contentType).Failure()
-			if err != nil || route != "Status" && route != "ListNamespaces" && route != "ListNodes" && route != "ListKeys" && route != "GetUpgrade" && route != "FinishUpgrade" {
+			if err != nil || !needsNoArgument(route) {
 				scene.WantCode(t, fmt.Sprintf("%s with %.40x", route, body), err, client.Invalid, client.NotFound, client.Conflict)
 			}
 		}

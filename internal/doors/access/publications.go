@@ -12,6 +12,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/internal/gateway/bind"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
@@ -131,6 +132,9 @@ func amended(old, given *varvepb.Credits) *varvepb.Credits {
 
 // Unpublish closes a snapshot again. It is no error that it has been closed already, unless that has been forgotten.
 func (g *Guard) Unpublish(ctx context.Context, r *varvepb.UnpublishSnapshotRequest) error {
+	if err := names.CheckNamespace(r.Namespace); err != nil {
+		return err
+	}
 	_, err := g.change(ctx, new(r.GetSeenEpoch()), func(m *cluster.Map) (*clusterpb.Key, error) {
 		record := m.Publication(r.Namespace, r.Snapshot)
 		if record.Epoch == 0 {

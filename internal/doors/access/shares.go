@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/internal/gateway/bind"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
@@ -55,6 +56,9 @@ func (c Caller) CreateShare(ctx context.Context, r *varvepb.CreateShareRequest) 
 
 // ListShares returns those of a namespace that have not ended.
 func (g *Guard) ListShares(ctx context.Context, r *varvepb.ListSharesRequest) (*varvepb.ListKeysResponse, error) {
+	if err := names.CheckNamespace(r.Namespace); err != nil {
+		return nil, err
+	}
 	return g.listKeys(ctx, func(key *clusterpb.Key) bool {
 		return key.Share != nil && key.Share.Namespace == r.Namespace && !cluster.Expired(key, g.now().Unix())
 	})
@@ -62,6 +66,9 @@ func (g *Guard) ListShares(ctx context.Context, r *varvepb.ListSharesRequest) (*
 
 // RevokeShare goes by the name, which no other share ever has. It is no error that the share has been revoked already.
 func (g *Guard) RevokeShare(ctx context.Context, r *varvepb.RevokeShareRequest) (*varvepb.Key, error) {
+	if err := names.CheckNamespace(r.Namespace); err != nil {
+		return nil, err
+	}
 	return g.change(ctx, nil, func(m *cluster.Map) (*clusterpb.Key, error) {
 		for _, key := range m.Keys() {
 			if key.Share != nil && key.Share.Namespace == r.Namespace && key.Name == r.Name {
