@@ -72,7 +72,6 @@ This index has the main decisions that stand. The other entries are refinements,
 | Nothing waits for a beat unless the rate is high, or cores or disks are short. | [380](380-a-beat-only-while-something-is-short.md) |
 | Replicas vouch for a snapshot, and stores read while a fresh answer is confirmed. | [381](381-reads-in-fewer-round-trips.md) |
 | Slow stores are gone round early, within a budget, and jobs avoid a gateway that is cut off. | [383](383-slow-stores-and-cut-gateways.md) |
-| Commits travel in batches, on one beat for the whole cluster. | [60](60-batches-and-beats.md), [196](196-one-beat-for-the-cluster.md) |
 | A notary appends what has changed, and nobody waits for a single one. | [370](370-the-notaries-path.md) |
 | An entry is applied while it is being committed, and its writes are kept aside. | [371](371-applying-ahead.md) |
 | A leader that is lost is told from one that is overloaded, and its successor tells the gateways. | [372](372-losing-a-leader.md) |
@@ -81,7 +80,7 @@ This index has the main decisions that stand. The other entries are refinements,
 | Admission follows the delay, for each access key and namespace. | [62](62-admission.md) |
 | A slow node marks itself, and work goes round it. | [255](255-a-node-that-limps.md) |
 | Quotas and the cap on staged bytes bound a lab, but not one job's size. | [183](183-quotas.md), [215](215-a-version-of-any-size.md), [216](216-the-largest-first.md) |
-| The runs behind the manual's figures. | [315](315-the-figures-a-fourth-time.md), [266](266-the-target.md), [359](359-where-the-time-goes.md), [363](363-a-third-of-the-target-with-shorter-waits.md) |
+| The runs behind the manual's figures. | [315](315-the-figures-a-fourth-time.md), [266](266-the-target.md), [359](359-where-the-time-goes.md), [363](363-a-third-of-the-target-with-shorter-waits.md), [370](370-the-notaries-path.md), [380](380-a-beat-only-while-something-is-short.md), [420](420-beside-minio.md) |
 
 ## Doors and clients
 
