@@ -19,7 +19,7 @@ func TestAnIndexWithABadSectorIsRebuilt(t *testing.T) {
 	r, table := flushed(t, newFaultFS())
 	disk := &disktest.BadSector{FS: r.config.FS}
 	r.config.FS = disk
-	r = r.restart()
+	r = r.restartCold()
 	disk.Spoil(table, 10_000)
 	if len(r.unavailable()) == 0 {
 		t.Fatal("no lookup met the sector")
@@ -39,7 +39,7 @@ func TestAnIndexIsKeptIfItsErrorPasses(t *testing.T) {
 	t.Parallel()
 	fs := newFaultFS()
 	r, _ := flushed(t, fs)
-	r = r.restart()
+	r = r.restartCold()
 	fs.before(failing("read", indexDir, syscall.EIO))
 	if len(r.unavailable()) == 0 {
 		t.Fatal("no lookup went to the disk")

@@ -181,7 +181,7 @@ func TestAnIndexThatCannotBeReadNeverSaysNotFoundOrOverwrites(t *testing.T) {
 	t.Parallel()
 	fs := newFaultFS()
 	r, _ := flushed(t, fs)
-	r = r.restart()
+	r = r.restartCold()
 	fs.before(failing("read", indexDir, syscall.EIO))
 	serials := r.unavailable()
 	if len(serials) == 0 {

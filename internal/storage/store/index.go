@@ -84,6 +84,9 @@ type checkpoint [tailCount]position
 // index finds shards by name. Pebble's own log is off: each batch holds the position that it reaches in the
 // store's log, and a crash returns the index to some earlier batch, from which the log is read again.
 type index struct {
+	// cache lives as long as db.
+	cache *pebble.Cache
+
 	disk        *disk
 	fs          *indexFS
 	db          *pebble.DB
@@ -153,11 +156,17 @@ func writeDamagedMark(d *disk) error {
 	return errors.Join(mark.Close(), d.syncDir(d.path(indexDir)))
 }
 
+const indexCacheBytes = 32 << 20
+
 func tryIndex(d *disk) (*index, error) {
 	x := &index{disk: d, fs: newIndexFS(d), broken: make(chan struct{}), recounted: map[segmentID]struct{}{}}
 	x.recent, x.lent.live, x.novelty = newRecentRuns(d.indexBytes), map[segmentID]int64{}, newNovelty(x)
 	x.editedRows.Store(shrinkAfterRows) // nobody knows what the last run left
-	db, err := pebble.Open(d.path(indexDir), x.options())
+	x.cache = pebble.NewCache(indexCacheBytes)
+	defer x.cache.Unref()
+	options := x.options()
+	options.Cache = x.cache
+	db, err := pebble.Open(d.path(indexDir), options)
 	if err != nil {
 		return nil, cmp.Or(d.failure(), err)
 	}
@@ -196,7 +205,6 @@ func (x *index) options() *pebble.Options {
 		Logger:              indexLog{x.disk},
 		DisableWAL:          true,
 		FormatMajorVersion:  pebble.FormatTableFormatV6, // the first whose footers have a checksum
-		CacheSize:           32 << 20,
 		MemTableSize:        4 << 20,
 		MaxOpenFiles:        128,
 		MaxManifestFileSize: 64 << 10, // it grows with every flush, and only a new one is small

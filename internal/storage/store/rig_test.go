@@ -59,6 +59,16 @@ func (r *rig) restart() *rig {
 	return openRig(r.t, r.config)
 }
 
+// restartCold leaves nothing of the index in memory, although a start reads all of it to add up the shards.
+func (r *rig) restartCold() *rig {
+	r.t.Helper()
+	r = r.restart()
+	eventually(r.t, "the shards are added up", r.store.disk.holdings.counted.Load)
+	release := r.store.index.cache.Reserve(indexCacheBytes)
+	release()
+	return r
+}
+
 func must(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {

@@ -165,7 +165,7 @@ func TestAnIndexThatIsCutShortInUseAsksToBeReopened(t *testing.T) {
 	t.Parallel()
 	fs := newFaultFS()
 	r, _ := flushed(t, fs)
-	r = r.restart()
+	r = r.restartCold()
 	fs.before(failing("read", indexDir, io.EOF))
 	if len(r.unavailable()) == 0 {
 		t.Fatal("no lookup went to the disk")
