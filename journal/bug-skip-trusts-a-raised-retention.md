@@ -10,5 +10,10 @@ which the mirror's age limit lies. The advice in the error also lacked the flags
 
 **Test.** `TestARetentionThatIsRaisedAtTheSourceTooLateCostsTheMirrorNoHistory`.
 
-**Left.** Thinning is still compared by the settings. If the source's was turned on too late, a skip drops the hours' last versions that the
-mirror's expiry had yet to pass. Those that it has pinned stay.
+**Thinning** was at first still compared by the settings alone. If the source's was turned on too late, a skip dropped the hours' and days' last versions that the
+mirror's expiry had yet to pass. Now the source must name a version for the end of each hour or day that one of those outlasted, if the mirror's settings
+still cover it. Nobody knows when the mirror's head was replaced, so it counts as standing until now. The test is
+`TestThinningThatIsTurnedOnAtTheSourceTooLateCostsTheMirrorNoHistory`.
+
+**Cost.** Before a skip, a thinned mirror reads its own log, and asks the source once for each such hour or day. Only whole hours and days are asked for, so a
+version can still go up to one of those before its time.

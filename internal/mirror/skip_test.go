@@ -70,3 +70,46 @@ func TestAMirrorThatKeepsAllGoesOnAfterItsSourceLetVersionsExpire(t *testing.T) 
 		t.Errorf("the mirror has %d versions", got)
 	}
 }
+
+func TestThinningThatIsTurnedOnAtTheSourceTooLateCostsTheMirrorNoHistory(t *testing.T) {
+	century, one := new(100*365*24*time.Hour), new(uint64(1))
+	hourly, daily := client.Settings{KeepVersions: one, KeepHourly: century}, client.Settings{KeepVersions: one, KeepDaily: century}
+	for name, c := range map[string]struct {
+		thinning client.Settings
+		late     bool
+		kept     []string
+	}{
+		"hours, late":          {hourly, true, []string{"v3", "v6", "v9", "v11"}},
+		"hours, in time":       {hourly, false, []string{"v3", "v6", "v9", "v11"}},
+		"days, late":           {daily, true, []string{"v6", "v11"}},
+		"days, in time":        {daily, false, []string{"v6", "v11"}},
+		"the head alone, late": {client.Settings{KeepVersions: one, KeepHourly: new(2 * time.Hour)}, true, []string{"v11"}},
+		"aged out, late":       {client.Settings{KeepVersions: one, KeepHourly: new(time.Minute)}, true, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			sites := newSites(t, 2)
+			from, to := sites[0], sites[1]
+			from.createWithPast(11)
+			p := to.followForced(from)
+			to.awaitLevel()
+			p.kill()
+			to.must(to.UpdateNamespace(t.Context(), "tiles", c.thinning))
+			if !c.late {
+				from.must(from.UpdateNamespace(t.Context(), "tiles", c.thinning))
+			}
+			from.commit(put("a", "missed"))
+			from.commit(put("a", "last"))
+			from.keep(1)
+			from.must(from.UpdateNamespace(t.Context(), "tiles", c.thinning))
+			if went, want := to.goesOn(from), !c.late || c.kept == nil; went != want {
+				t.Errorf("the mirror goes on: %v, want %v", went, want)
+			}
+			for _, ref := range c.kept {
+				if _, err := to.Stat(t.Context(), at(ref, "a")); err != nil {
+					t.Errorf("%s, which the mirror's thinning covers, gives %v", ref, err)
+				}
+			}
+		})
+	}
+}
