@@ -11,4 +11,8 @@ for a key that is limited to a prefix. Tools take a 404 for an empty folder.
 
 **Test.** `TestAClientThatKnowsNoFoldersSnapshotsIsNotShownOneAsAWholeTree`.
 
+**fsspec's `rsync`** did the same with `delete_missing`, since the library sends the header. It lists on another thread, so its options cannot be seen. So `find`
+refuses a listing from above the folder if `fsspec.generic` has called it (`test_rsync_takes_no_path_outside_a_folders_snapshot_for_deleted`). A mount cannot tell
+who lists it, and the manual says what it shows.
+
 **Cost.** An S3 browser cannot walk down to the folder from the top of the bucket.

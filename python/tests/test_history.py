@@ -2,6 +2,7 @@
 
 import fsspec
 import pytest
+from fsspec.generic import rsync
 
 import varve
 
@@ -35,3 +36,19 @@ def test_thinning_needs_another_limit(client, ns):
     with pytest.raises(varve.Invalid, match="need one of those"):
         client.create_namespace(f"{ns}-thin", keep_daily_ms=86_400_000)
     assert client.create_namespace(f"{ns}-thin", keep_versions=1, keep_daily_ms=86_400_000).thinned_versions == 0
+
+
+@pytest.mark.parametrize("above", ["", "/2027"])
+def test_rsync_takes_no_path_outside_a_folders_snapshot_for_deleted(client, ns, tmp_path, above):
+    for path in ("2027/june/a", "2027/july/a"):
+        client.put(f"{ns}/{path}", b"tile")
+    client.create_snapshot(f"{ns}/2027/june/", "cited")
+    client.create_snapshot(ns, "whole")
+    rsync(f"varve://{ns}@whole", f"file://{tmp_path}", delete_missing=True)
+    (stray := tmp_path / "2027/june/stray").touch()
+
+    with pytest.raises(varve.Invalid, match="2027/june/"):
+        rsync(f"varve://{ns}@cited{above}", f"file://{tmp_path}{above}", delete_missing=True)
+    rsync(f"varve://{ns}@cited/2027/june", f"file://{tmp_path}/2027/june", delete_missing=True)
+    assert not stray.exists()
+    assert [path.read_bytes() for path in tmp_path.glob("2027/*/a")] == [b"tile", b"tile"]

@@ -53,6 +53,7 @@ from ._patterns import (
 from ._ranges import Read, ranges_of, read_all
 from ._reading import LONGEST_PAGE
 from ._resume import block_bytes_of
+from ._rsync import check_whole_for_rsync
 from ._trees import check_folder, entered
 from ._walks import Walker
 from ._writers import raise_if_dropped
@@ -188,6 +189,8 @@ class VarveFileSystem(AbstractFileSystem):
             found = _by_name([e for _, dirs, files in walked for e in [*files.values(), *(dirs.values() if withdirs else ())]])
             return dict(sorted(found.items())) if detail else sorted(found)
         found = _by_name(self._list(name, recursive=maxdepth != 1))
+        if found:
+            check_whole_for_rsync(self.client, self._locate(name))
         for inner in list(found) if withdirs else ():
             while len(inner := inner.rpartition("/")[0]) >= len(name) and inner not in found:
                 found[inner] = folder(inner)
