@@ -14,8 +14,11 @@ Found by: an independent reader of [430](430-limited-keys.md), who held each tex
 **Fix.** That listing is built anew, as the others are. `Caller.Screen` takes the failures of reads too, on both doors. It knows three texts by their words, since a replica of level 2 must go on giving
 the same. A field in the error would be sturdier, and is for the next level.
 
-**What is left.** A folder's key can try a name, and learn whether it is a snapshot's or a branch's. A merge's dry run tells it whether the whole branch has over 10,000 conflicts. And a key that is given
-an expired key's name takes that one's commits in its folder for its own, and so sees their messages.
+**Conflicts.** A diff told a folder's key whether the whole branch has over 10,000 conflicts, and others' could crowd its own out of the list. The gateway now leaves out other folders' before it
+counts (`TestOtherFoldersConflictsNeitherShowToAFoldersKeyNorCrowdOutItsOwn`). It still goes through the whole branch, and says "more" if that takes over 5 s.
+
+**What is left.** A folder's key can try a name, and learn whether it is a snapshot's or a branch's (`TestAFoldersKeyCannotTellWhichNamesAreInUse`, which is expected to fail). It opens its folder in all of
+those, so only a narrower grant could hide them. And [a key inherits by its name](bug-key-inherits-by-its-name.md).
 
 **Test.** `TestNoErrorOrLabelTellsALimitedKeyOfAnotherFolder`. The second and third rows were found by reading, and `TestAFoldersWriterIsNotToldWhatStoppedOthers` gives their texts to the screen.
 A large change is tried before it is carried out, so it ends its transaction only in a race, which no run has shown.

@@ -3,7 +3,6 @@ package api
 import (
 	"context"
 	"slices"
-	"strings"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
@@ -112,7 +111,12 @@ func diffReader(ctx context.Context, c access.Caller, r *varvepb.DiffRequest) er
 }
 
 func (d *door) diff(ctx context.Context, c access.Caller, r *varvepb.DiffRequest) (*varvepb.DiffResponse, error) {
-	page, err := d.gateway.Reads.Diff(ctx, r)
+	whole := c.Sees(r.Namespace) && c.Allows(access.ToRead(r.Namespace, r.FromRef, "")) && c.Allows(access.ToRead(r.Namespace, r.ToRef, ""))
+	known := r.Prefix
+	if whole {
+		known = ""
+	}
+	page, err := d.gateway.Reads.DiffWithin(ctx, r, known)
 	folder := page.GetFolder()
 	if folder != "" && !c.KnowsFolder(r.Namespace, r.FromRef, folder) && !c.KnowsFolder(r.Namespace, r.ToRef, folder) {
 		return nil, access.ErrOtherFolder("one side of the diff")
@@ -123,19 +127,13 @@ func (d *door) diff(ctx context.Context, c access.Caller, r *varvepb.DiffRequest
 	if err != nil {
 		return nil, err
 	}
-	if c.Sees(r.Namespace) && c.Allows(access.ToRead(r.Namespace, r.FromRef, "")) && c.Allows(access.ToRead(r.Namespace, r.ToRef, "")) {
+	if whole {
 		return page, nil
 	}
-	shown := &varvepb.DiffResponse{
+	return &varvepb.DiffResponse{
 		Differences: page.GetDifferences(), FromVersion: page.GetFromVersion(), ToVersion: page.GetToVersion(), Next: page.GetNext(), Folder: page.GetFolder(),
-	}
-	for _, contested := range page.GetContested() {
-		if strings.HasPrefix(contested.Path, r.Prefix) {
-			shown.Contested = append(shown.Contested, contested)
-		}
-	}
-	shown.MoreContested = page.GetMoreContested()
-	return shown, nil
+		Contested: page.GetContested(), MoreContested: page.GetMoreContested(),
+	}, nil
 }
 
 // logReader leaves the ref out, since a log goes back from there.

@@ -103,12 +103,17 @@ func (rd *Reader) Log(ctx context.Context, r *varvepb.LogRequest) (*varvepb.LogR
 
 // Diff returns one page of the differences between two versions.
 func (rd *Reader) Diff(ctx context.Context, r *varvepb.DiffRequest) (*varvepb.DiffResponse, error) {
+	return rd.DiffWithin(ctx, r, "")
+}
+
+// DiffWithin is Diff for a caller who may know only of the contested paths under a prefix. Others do not count against their bound.
+func (rd *Reader) DiffWithin(ctx context.Context, r *varvepb.DiffRequest, known string) (*varvepb.DiffResponse, error) {
 	diff := &pb.Diff{FromRef: r.FromRef, Prefix: r.Prefix, From: r.From, Limit: r.Limit}
 	answer, err := rd.askByName(ctx, r.Namespace, &pb.Query{Ref: r.ToRef, Op: &pb.Query_Diff{Diff: diff}})
 	page := answer.GetDiff()
 	if err == nil && page != nil && r.Contested && (answer.Branch || names.IsTransaction(r.ToRef)) {
 		page = page.CloneVT() // Other requests may share the answer.
-		page.Contested, page.MoreContested, err = rd.contested(ctx, r.Namespace, r.ToRef)
+		page.Contested, page.MoreContested, err = rd.contested(ctx, r.Namespace, r.ToRef, known)
 	}
 	return page, err
 }

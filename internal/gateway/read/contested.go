@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
@@ -17,8 +18,8 @@ const (
 	contestedTimeout = 5 * time.Second
 )
 
-// contested returns, in order, the paths at which the merge of a branch or a transaction would stop, and whether there may be more.
-func (rd *Reader) contested(ctx context.Context, namespace, ref string) (found []*varvepb.Contested, more bool, _ error) {
+// contested returns, in order, the paths under a prefix at which the merge of a branch or a transaction would stop, and whether there may be more.
+func (rd *Reader) contested(ctx context.Context, namespace, ref, prefix string) (found []*varvepb.Contested, more bool, _ error) {
 	byPath, next := map[string]*varvepb.Contested{}, &pb.Review{}
 	for began := time.Now(); next != nil && len(byPath) <= maxContested && time.Since(began) < contestedTimeout; {
 		answer, err := rd.askByName(ctx, namespace, &pb.Query{Ref: ref, Op: &pb.Query_Review{Review: next}})
@@ -28,7 +29,7 @@ func (rd *Reader) contested(ctx context.Context, namespace, ref string) (found [
 			return nil, false, err
 		}
 		for _, each := range answer.Reviewed.GetContested() {
-			if byPath[each.Path] == nil || !each.Doubted {
+			if strings.HasPrefix(each.Path, prefix) && (byPath[each.Path] == nil || !each.Doubted) {
 				byPath[each.Path] = each
 			}
 		}
