@@ -18,6 +18,8 @@ func routineClauses() []clause {
 			"most := mostInOneEntry(need.Pack)", "most := len(places)"),
 		inFile("drain-on-from-unread-shards", "TestAPackOutlastsNewStoresThatLoseWhatADrainSendsThem", "upkeep/repair/batch.go",
 			"\t\tc.readBackUnfinished(ctx, stored)\n", ""),
+		inFile("drain-on-from-another-leaders-shards", "TestADrainKeepsAPacksLastOldShardUntilTheNewOnesHaveBeenRead", "upkeep/repair/batch.go",
+			"\t\tc.holdBackUnread(ctx)\n", ""),
 		inFile("move-on-from-unread-shards", "TestAPackOutlastsNewStoresThatLoseWhatBalancingSendsThem", "upkeep/repair/steps.go",
 			"len(moves) > 0 && !p.readBack(ctx, group, c.entered)", "false"),
 		inFile("trust-a-listing-after-a-crash", "TestAfterACrashWhatWasWrittenSinceTheVerifiedPointIsReadOnce", store+"listing.go",

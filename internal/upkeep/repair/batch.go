@@ -52,6 +52,8 @@ type task struct {
 	outcome *repairpb.Outcome
 	// refused says that some store has failed to write it.
 	refused bool
+	// weighed says that holdBackUnread has let it pass.
+	weighed bool
 }
 
 // enlist makes tasks of the needs that have somewhere to go.
@@ -116,6 +118,7 @@ func (c *batch) rounds(ctx context.Context) error {
 	}
 	defer lease.Release()
 	for idle := 0; len(c.tasks) > 0 && idle < maxRounds && !c.calledOff.Load() && ctx.Err() == nil; {
+		c.holdBackUnread(ctx)
 		named, err := c.name(ctx, lease)
 		if err != nil {
 			return err
