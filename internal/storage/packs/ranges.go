@@ -22,7 +22,7 @@ type rangeQuestion struct {
 }
 
 // RangesRead has a few small ranges read by just the stores that a download would ask, and reports whether all were sound. Each pack has
-// a start and an end among the ranges. False proves nothing, since other shards may make up for those: it calls for ConfirmReadable.
+// a start and an end among the ranges. False proves nothing, since other shards may make up for those: it calls for ConfirmRanges.
 func (p *Packs) RangesRead(namespace uint64, packs []*blockpb.Pack, ranges []uint32) bool {
 	return p.RangesReadInto(nil, namespace, packs, ranges, nil)
 }
@@ -76,6 +76,22 @@ func (p *Packs) RangesReadInto(w *Verification, namespace uint64, packs []*block
 		w.heard, w.glances = Older(w.heard, began), append(w.glances, glances...)
 	}
 	return true
+}
+
+// ConfirmRanges is ConfirmReadable that has the stores read only each pack's range, if the packs have ranges. Rot elsewhere in a pack
+// is no reason to refuse them.
+func (p *Packs) ConfirmRanges(ctx context.Context, namespace uint64, packs []*blockpb.Pack, ranges []uint32, readBytes int) []Standing {
+	spans, bytes := wholeShards(packs, readBytes)
+	if len(ranges) == 2*len(packs) {
+		for i, pack := range packs {
+			if start, end := ranges[2*i], ranges[2*i+1]; start < end && end <= pack.Size {
+				spans[i] = spanIn(pack, start, end-start)
+			}
+		}
+	}
+	in := p.newInquiry(allIn(namespace), packs, spans)
+	in.hurried = !p.unhurried
+	return in.run(ctx, readingTimeout(bytes), (*Standing).Readable)
 }
 
 // seemsWhole reports whether nothing is known against any of a pack's shards.

@@ -243,6 +243,8 @@ func (w *walk) page(ctx context.Context, asked *pb.ListReferences) (*pb.Referenc
 			standings = w.readInSteps(ctx, page.Packs)
 		case w.patient || w.awaits || w.read != nil:
 			standings = w.Packs.AwaitReadable(ctx, w.ns.Id, page.Packs, readBytes, w.silence)
+		case w.byRanges:
+			standings = w.Packs.ConfirmRanges(ctx, w.ns.Id, page.Packs, page.Ranges, readBytes)
 		default:
 			standings = w.Packs.ConfirmReadable(ctx, w.ns.Id, page.Packs, readBytes)
 		}
