@@ -28,11 +28,18 @@ func TestALostFileThatCameInPartsHealsThroughPutAndSync(t *testing.T) {
 		files[path], parts = slices.Concat(first, last), append(parts, first, last)
 	}
 	u.ok("DELETE /tiles/by-put", nil)
+	var copies []string
 	for _, part := range parts {
-		removeCopies(t, c, part)
+		copies = append(copies, findCopies(t, c, part)...)
 	}
-	// Its head is then sound and equal to the local copy, and only the old version is lost.
+	// Its head is then sound and equal to the local copy, and only the old version gets lost.
 	u.ok("PUT /tiles/by-sync-old", files["by-sync-old"])
+	// The gateway may try that upload on lost files long after its answer, and would leave nothing for sync to heal.
+	gateway := c.Names()[0]
+	c.Stop(gateway)
+	c.Restart(gateway)
+	c.AwaitRecovery()
+	removeAll(t, copies)
 	read := func(path string) error {
 		got, _, err := api.Read(t.Context(), client.Address{Namespace: "tiles", Ref: "v3", Path: path}, client.ReadOptions{})
 		if err == nil && !bytes.Equal(got, files[path]) {

@@ -13,10 +13,8 @@ import (
 	"github.com/tidewater-imaging/varve/test/scene"
 )
 
-// removeCopies deletes the files in which the stores keep copies of a large block. They all go at once, or repair may
-// replace the first from those that are still being looked for.
-func removeCopies(t *testing.T, c *harness.Cluster, data []byte) {
-	var paths []string
+// findCopies returns the files of the stores that hold the start of some data.
+func findCopies(t *testing.T, c *harness.Cluster, data []byte) (paths []string) {
 	for _, node := range c.Nodes() {
 		must(t, filepath.WalkDir(filepath.Join(node.Dir, "store", "large"), func(path string, _ fs.DirEntry, _ error) error {
 			if content, _ := os.ReadFile(path); bytes.Contains(content, data[:64]) {
@@ -25,6 +23,16 @@ func removeCopies(t *testing.T, c *harness.Cluster, data []byte) {
 			return nil
 		}))
 	}
+	return paths
+}
+
+// removeCopies deletes the files in which the stores keep copies of a large block. They all go at once, or repair may
+// replace the first from those that are still being looked for.
+func removeCopies(t *testing.T, c *harness.Cluster, data []byte) {
+	removeAll(t, findCopies(t, c, data))
+}
+
+func removeAll(t *testing.T, paths []string) {
 	for _, path := range paths {
 		must(t, os.RemoveAll(path))
 	}
