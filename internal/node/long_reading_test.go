@@ -19,6 +19,40 @@ import (
 type gatedShards struct {
 	opens, allowed atomic.Int64
 	open           chan struct{}
+
+	mu sync.Mutex
+	// opened, unless nil, has the paths so far. firstOpens has the number of the first open of each, in order.
+	opened     map[string]bool
+	firstOpens []int64
+}
+
+// beginCount forgets all opens, and holds up those beyond a number from now on.
+func (g *gatedShards) beginCount(allowed int64) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.opened = map[string]bool{}
+	g.opens.Store(0)
+	g.allowed.Store(allowed)
+}
+
+func (g *gatedShards) count(path string) (opens int64) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	opens = g.opens.Add(1)
+	if g.opened != nil && !g.opened[path] {
+		g.opened[path], g.firstOpens = true, append(g.firstOpens, opens)
+	}
+	return opens
+}
+
+// opensToReach returns how many opens it took to get to so many shards.
+func (g *gatedShards) opensToReach(t *testing.T, shards int) int64 {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if len(g.firstOpens) < shards {
+		t.Fatalf("only %d of %d shards were opened", len(g.firstOpens), shards)
+	}
+	return g.firstOpens[shards-1]
 }
 
 type gatedShardsFS struct {
@@ -27,8 +61,11 @@ type gatedShardsFS struct {
 }
 
 func (f gatedShardsFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
-	if strings.Contains(path, "/store/large/") && f.opens.Add(1) > f.allowed.Load() {
-		<-f.open
+	if strings.Contains(path, "/store/large/") {
+		opens := f.count(path)
+		if opens > f.allowed.Load() {
+			<-f.open
+		}
 	}
 	return f.FS.Open(path, options...)
 }
@@ -58,8 +95,7 @@ func TestALargeMoveShowsItsReadingAndGoesOnUnderANewLeader(t *testing.T) {
 	c = s.client(nodes[(leader+1)%len(nodes)])
 
 	// To read a shard opens it twice: for its front, and for the rest.
-	gate.opens.Store(0)
-	gate.allowed.Store(2 * (files - 20))
+	gate.beginCount(2 * (files - 20))
 	moved := make(chan error, 1)
 	go func() { moved <- s.change(c, client.Move("old/", "new/").Recursive()) }()
 	s.await("the status shows the reading, which is nearly done", func() bool {
@@ -70,8 +106,10 @@ func TestALargeMoveShowsItsReadingAndGoesOnUnderANewLeader(t *testing.T) {
 	must(t, nodes[leader].stop())
 	letGo()
 	must(t, <-moved)
-	// The last question opens each shard once more, and reads the first 128.
-	if opens := gate.opens.Load(); opens > 2*files+files+128+files/2 {
-		t.Errorf("%d shards were opened %d times", files, opens)
+	// Only the new leader gets to the last shards. What follows is not counted: if the commit's turn is late, or the leader
+	// changes once more, the second question rightly has everything read again.
+	opens := gate.opensToReach(t, files)
+	if opens > 2*files+files/2 {
+		t.Errorf("it took %d opens to get to the last of %d shards", opens, files)
 	}
 }
