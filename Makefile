@@ -84,8 +84,9 @@ test-packages:
 	$(IN_PARTS) '-timeout $(TEST_TIMEOUT) -parallel 8' $(TIMED)
 
 # The detector's shadow memory for hundreds of in-memory disks at once stalls a whole process for seconds (journal 19).
+# Its clusters need several cores each, and starve each other if as many parts run at once as without it.
 test-race:
-	scripts/in-memory.sh $(IN_PARTS) '-race -timeout $(TEST_TIMEOUT) -parallel 4' $(RACING)
+	scripts/in-memory.sh scripts/in-parts.sh $$((2 + $(CORES) / 8)) '-race -timeout $(TEST_TIMEOUT) -parallel 4' $(RACING)
 
 # The runs under load and random faults keep their data on the real disk, whose syncs take time.
 FAULTS = ./test/promises ./test/faults
