@@ -1,0 +1,33 @@
+# 364. Checking the new features, and what is still owed
+
+Shorter waits, long histories, the fleet's routine, large files, sharing and following were built side by side, and then read by testers who had not written them. This says how far the checks got.
+
+## What the testers found
+
+| find | now |
+| --- | --- |
+| [Balancing and draining moved all of a pack's shards unread](bug-balancing-moves-every-shard-unread.md) | Fixed. Balancing that is interrupted can still skip the reading, which has no test. |
+| [A mirror dropped history after its source's retention was raised](bug-skip-trusts-a-raised-retention.md) | Fixed, but a version can go up to an hour or a day early. |
+| [A folder's snapshot passed for a whole tree](bug-folder-snapshot-passes-for-whole.md), so a sync deleted local files | Fixed, except over a mount. |
+| [A limited key was told of other folders](bug-limited-key-told-of-others.md) | Partly fixed. |
+| [A key inherits by its name](bug-key-inherits-by-its-name.md) | Open. |
+| [A copy is called damaged for its neighbour](bug-copy-damaged-by-a-neighbour.md) | Narrower, and open. |
+
+## What is owed
+
+- **The 3,000 seeds and the mutants.** About 120 seeds from 74000001 on passed at 2c33d37b, before the last fix of draining, and some hundreds on earlier commits. A seed now costs 12 s of CPU.
+  Only new mutants were run. Two new ones that survived were dropped, `batch-ignores-the-gate` survived 40 seeds, and `miss-writes-during-a-recount` was not run again after its test was sharpened. Seed 73000136 was interrupted.
+- **`make promise-check`**, and the scripts of fixed bugs. Appends, limited keys, mirrors, labels and reviews have no requests in the simulation.
+- **A whole `make test` on a quiet machine.** The host withheld up to 60% of this one's time. At fe88e4d3 three tests failed under the race detector, none of them for a data race:
+  - `TestALargeCommitGetsNoVersionUnlessItsFoldLeavesRoomForDeleting` ran out of time, as in the run before. Without the detector it takes the same CPU as at c8990491.
+  - `TestALargeWriteThatCannotAskAgainIsAnsweredThoughItsReadingCrawls` timed out in its set-up, and then passed 6 of 6.
+  - `TestAPassDoesNotEndARaiseIfAStoreWasDeclaredDeadAndCameBackBetweenItsPages` found one page, perhaps since a round that timed out had been applied. It then passed 30 of 30.
+
+  Starvation is inferred for all three. The race stage now runs six parts at once, and not ten.
+
+## Leads that have no test
+
+- `years.json` stalled for 15 s after three minutes with the default life of transactions, and `hot.json` after four. That is when level 2's places run out, so the cluster's level should be checked first.
+- A store whose index cannot be read while it adds up its shards does not try again, so its room is unknown until it restarts.
+- Backups do not shrink after thinning.
+- Several tests of consensus now run at level 3 alone, and the mixed load no longer checks a plain `--keep-for`.
