@@ -1813,7 +1813,9 @@ type Replacement struct {
 	Pack  *blockpb.PackId        `protobuf:"bytes,1,opt,name=pack,proto3" json:"pack,omitempty"`
 	Old   []*blockpb.Shard       `protobuf:"bytes,2,rep,name=old,proto3" json:"old,omitempty"`
 	// One for each of those. They share a `replacement` ID, which is used for nothing else. Their bytes count against its lease.
-	New           []*blockpb.Shard `protobuf:"bytes,3,rep,name=new,proto3" json:"new,omitempty"`
+	New []*blockpb.Shard `protobuf:"bytes,3,rep,name=new,proto3" json:"new,omitempty"`
+	// Unless this is 0, all the pack's shards must still be as its sender saw them (blocks.ShardsDigest). From level 3 on.
+	SeenShards    uint64 `protobuf:"fixed64,245,opt,name=seen_shards,json=seenShards,proto3" json:"seen_shards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1867,6 +1869,13 @@ func (x *Replacement) GetNew() []*blockpb.Shard {
 		return x.New
 	}
 	return nil
+}
+
+func (x *Replacement) GetSeenShards() uint64 {
+	if x != nil {
+		return x.SeenShards
+	}
+	return 0
 }
 
 // Report says that shards are missing or corrupt, which queues their repair. A name that no row has is passed over.
@@ -7151,11 +7160,13 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x05packs\x18\x01 \x03(\v2\x11.varve.block.PackR\x05packs\x12'\n" +
 	"\x04from\x18\x02 \x03(\v2\x13.varve.block.PackIdR\x04from\"J\n" +
 	"\x06Repair\x12@\n" +
-	"\freplacements\x18\x01 \x03(\v2\x1c.varve.namespace.ReplacementR\freplacements\"\x82\x01\n" +
+	"\freplacements\x18\x01 \x03(\v2\x1c.varve.namespace.ReplacementR\freplacements\"\xa4\x01\n" +
 	"\vReplacement\x12'\n" +
 	"\x04pack\x18\x01 \x01(\v2\x13.varve.block.PackIdR\x04pack\x12$\n" +
 	"\x03old\x18\x02 \x03(\v2\x12.varve.block.ShardR\x03old\x12$\n" +
-	"\x03new\x18\x03 \x03(\v2\x12.varve.block.ShardR\x03new\"\x1e\n" +
+	"\x03new\x18\x03 \x03(\v2\x12.varve.block.ShardR\x03new\x12 \n" +
+	"\vseen_shards\x18\xf5\x01 \x01(\x06R\n" +
+	"seenShards\"\x1e\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05names\x18\x01 \x01(\fR\x05names\"-\n" +
 	"\x06Mended\x12#\n" +

@@ -732,6 +732,7 @@ func (m *Replacement) CloneVT() *Replacement {
 		return (*Replacement)(nil)
 	}
 	r := new(Replacement)
+	r.SeenShards = m.SeenShards
 	if rhs := m.Pack; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *blockpb.PackId }); ok {
 			r.Pack = vtpb.CloneVT()
@@ -4816,6 +4817,14 @@ func (m *Replacement) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SeenShards != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SeenShards))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0xa9
 	}
 	if len(m.New) > 0 {
 		for iNdEx := len(m.New) - 1; iNdEx >= 0; iNdEx-- {
@@ -11658,6 +11667,9 @@ func (m *Replacement) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.SeenShards != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -18258,6 +18270,16 @@ func (m *Replacement) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 245:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SeenShards", wireType)
+			}
+			m.SeenShards = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SeenShards = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
