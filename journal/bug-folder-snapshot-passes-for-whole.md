@@ -11,8 +11,16 @@ for a key that is limited to a prefix. Tools take a 404 for an empty folder.
 
 **Test.** `TestAClientThatKnowsNoFoldersSnapshotsIsNotShownOneAsAWholeTree`.
 
-**fsspec's `rsync`** did the same with `delete_missing`, since the library sends the header. It lists on another thread, so its options cannot be seen. So `find`
-refuses a listing from above the folder if `fsspec.generic` has called it (`test_rsync_takes_no_path_outside_a_folders_snapshot_for_deleted`). A mount cannot tell
-who lists it, and the manual says what it shows.
+**fsspec's `rsync`** did the same with `delete_missing`, since the library sends the header. The first fix looked for `fsspec.generic` on the stack, which left
+`fsspec.fuse` and every other tool that syncs. Now any listing that leaves the file system is refused from above the folder. Its own `get`, `cp` and `cat` still work
+from there, since they delete nothing (`test_no_listing_passes_a_folders_snapshot_off_as_a_whole_tree`).
 
-**Cost.** An S3 browser cannot walk down to the folder from the top of the bucket.
+**A mount** showed the folder at its usual path, with nothing beside it, and `rsync --delete` believed that. It cannot tell who lists it.
+
+| option | |
+| --- | --- |
+| Make the folder the mount's root | `rsync --delete mount/ copy/` would then delete even more, and nothing would have said so. |
+| Give `EACCES` for the folders above | It rests on each tool's care after an error, and a person could not walk down. |
+| Refuse the mount, and name the address that works (chosen) | It fails before any tool runs (`TestAMount/folder`). |
+
+**Cost.** An S3 browser, or fsspec, cannot walk down to the folder from the top of the bucket.

@@ -2,6 +2,7 @@ package mount
 
 import (
 	"context"
+	"strings"
 	"time"
 
 	"github.com/tidewater-imaging/varve/client"
@@ -43,8 +44,8 @@ func (m *Mount) pin() error {
 	for err == nil && len(page.Files) == 0 && len(page.Next) > 0 {
 		page, err = c.List(m.ctx, m.at.Pin(page.At), client.ListOptions{Recursive: true, Limit: 1, From: page.Next})
 	}
-	if err == nil && len(page.Files) == 0 && asked.Path != "" {
-		err = errs.New(errs.NotFound, "there is no file under %s", asked)
+	if err == nil {
+		err = checkShowable(asked, page)
 	}
 	if err != nil {
 		m.release(hold)
@@ -56,6 +57,19 @@ func (m *Mount) pin() error {
 	}
 	if !isSnapshot {
 		m.holding.Go(func() { m.keepHold(hold) })
+	}
+	return nil
+}
+
+// checkShowable is given the first page of a folder's listing. A mount cannot tell who lists it, so it shows nothing above the folder
+// of a folder's snapshot: `rsync --delete` would take all that lies beside that folder for deleted.
+func checkShowable(asked client.Address, page client.Page) error {
+	switch {
+	case !strings.HasPrefix(asked.Path, page.Folder):
+		return errs.New(errs.Invalid, "%s is a snapshot of only one folder, and would pass for a tree that has nothing else; mount %q",
+			asked.Ref, asked.WithPath(page.Folder))
+	case len(page.Files) == 0 && asked.Path != "":
+		return errs.New(errs.NotFound, "there is no file under %s", asked)
 	}
 	return nil
 }

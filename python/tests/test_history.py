@@ -19,7 +19,7 @@ def test_a_folders_snapshot_has_and_keeps_only_that_folder(client, ns):
 
     assert [(snapshot.name, snapshot.folder) for snapshot in client.snapshots(ns)] == [("cited", "june/")]
     assert fs.cat(f"{ns}@cited/june/a") == b"old tile"
-    assert fs.find(f"{ns}@cited") == [f"{ns}@cited/june/a"]
+    assert fs.find(f"{ns}@cited/june") == [f"{ns}@cited/june/a"]
     assert [difference.path for difference in client.diff(f"{ns}@cited")] == ["june/a"]
     with pytest.raises(varve.Invalid):
         client.revert(f"{ns}@cited")
@@ -52,3 +52,17 @@ def test_rsync_takes_no_path_outside_a_folders_snapshot_for_deleted(client, ns, 
     rsync(f"varve://{ns}@cited/2027/june", f"file://{tmp_path}/2027/june", delete_missing=True)
     assert not stray.exists()
     assert [path.read_bytes() for path in tmp_path.glob("2027/*/a")] == [b"tile", b"tile"]
+
+
+@pytest.mark.parametrize("outside", ["", "/2027", "/2027/july"])
+def test_no_listing_passes_a_folders_snapshot_off_as_a_whole_tree(client, ns, tmp_path, outside):
+    """fsspec's own mount, and any tool that syncs, would go by these."""
+    fs = fsspec.filesystem("varve")
+    for path in ("2027/june/a", "2027/july/a"):
+        client.put(f"{ns}/{path}", b"tile")
+    client.create_snapshot(f"{ns}/2027/june/", "cited")
+    for listing in (fs.ls, fs.find, fs.walk, fs.get_mapper, lambda path: fs.glob(f"{path}/**")):
+        with pytest.raises(varve.Invalid, match=f"{ns}@cited/2027/june/"):
+            list(listing(f"{ns}@cited{outside}"))
+    fs.get(f"{ns}@cited/", f"{tmp_path}/", recursive=True)
+    assert [path.read_bytes() for path in tmp_path.glob("2027/*/a")] == [b"tile"]

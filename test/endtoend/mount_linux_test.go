@@ -125,6 +125,7 @@ func TestAMount(t *testing.T) {
 	for name, test := range map[string]func(*testing.T, *harness.Cluster, string){
 		"like-get": mountLooksLikeADownload, "holds": mountHoldsItsVersion, "fails": mountFailsWithEIO,
 		"cache": mountHasABoundedCache, "crowded": mountServesAFolderOfManyFiles, "refuses": mountRefusesWhatItCannotShow,
+		"folder": mountShowsNothingAboveAFoldersSnapshot,
 	} {
 		t.Run(name, func(t *testing.T) {
 			scene.Create(t, cluster.Client(), name, client.CreateOptions{Settings: client.Settings{KeepVersions: new(uint64(1)), BlockSize: 8 << 20}})
@@ -285,6 +286,18 @@ func mountRefusesWhatItCannotShow(t *testing.T, cluster *harness.Cluster, ns str
 	}
 	open, err := cluster.Client().ListTransactions(t.Context(), ns)
 	must(t, errors.Join(err, unless(len(open) == 0, "%v are left open", open)))
+}
+
+func mountShowsNothingAboveAFoldersSnapshot(t *testing.T, cluster *harness.Cluster, ns string) {
+	for _, path := range []string{"2027/june/raw/a", "2027/july/a", "model"} {
+		scene.Put(t, cluster.Client(), ns+"/"+path, []byte(path))
+	}
+	cluster.Varve("snapshot", "create", "varve://"+ns+"/2027/june/", "cited").OK(t)
+	for _, outside := range []string{"", "/2027", "~0/2027/", "/2027/july/", "/2027/ju"} {
+		cluster.Varve("mount", "varve://"+ns+"@cited"+outside, t.TempDir(), "--cache", t.TempDir(), "--json", "--timeout", "30s").Fails(t, client.Invalid)
+	}
+	mount(t, cluster.ConfigFile(), "varve://"+ns+"@cited/2027/june").want("raw/a", []byte("2027/june/raw/a"))
+	mount(t, cluster.ConfigFile(), "varve://"+ns+"@cited/2027/june/raw/").want("a", []byte("2027/june/raw/a"))
 }
 
 func TestAMountOutlastsItsGateway(t *testing.T) {

@@ -95,15 +95,22 @@ class Reading:
         options = {"recursive": recursive, "metadata": metadata, "limit": page_size}
         return map(File._decode, self._entries(at, options, same, start))
 
-    def _entries(self, at: Address, options: Message, same: Same | None = None, start: str = "") -> Iterator[Message]:
+    def _entries(
+        self, at: Address, options: Message, same: Same | None = None, start: str = "", whole: bool = False
+    ) -> Iterator[Message]:
+        """With `whole` it refuses a listing that is silent on a part of the folder, as one above a folder's snapshot is."""
         same = same or self._same(at)
         while True:
             page = self._ask(at, "List", {"ref": at.ref, "prefix": at.path, "from": start, **options}, same)
+            if whole and not at.path.startswith(only := page.get("folder", "")):
+                raise Invalid(
+                    f"{at.host} is a snapshot of only one folder, and says nothing of the rest; list {at.with_path(only)}"
+                )
             # Its version may have gone already, so a long listing begins again at one that is held. A probe needs none.
             if at.moving and page["next"] and options["limit"] > 1:
                 with self._held(at, same) as held:
                     if not held.moving:
-                        yield from self._entries(held, options, same, start)
+                        yield from self._entries(held, options, same, start, whole)
                         return
             yield from page["files"]
             at, start = at.pin(int(page["at"])), page["next"]

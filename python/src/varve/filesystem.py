@@ -53,7 +53,6 @@ from ._patterns import (
 from ._ranges import Read, ranges_of, read_all
 from ._reading import LONGEST_PAGE
 from ._resume import block_bytes_of
-from ._rsync import check_whole_for_rsync
 from ._trees import check_folder, entered
 from ._walks import Walker
 from ._writers import raise_if_dropped
@@ -189,8 +188,6 @@ class VarveFileSystem(AbstractFileSystem):
             found = _by_name([e for _, dirs, files in walked for e in [*files.values(), *(dirs.values() if withdirs else ())]])
             return dict(sorted(found.items())) if detail else sorted(found)
         found = _by_name(self._list(name, recursive=maxdepth != 1))
-        if found:
-            check_whole_for_rsync(self.client, self._locate(name))
         for inner in list(found) if withdirs else ():
             while len(inner := inner.rpartition("/")[0]) >= len(name) and inner not in found:
                 found[inner] = folder(inner)
@@ -772,7 +769,9 @@ class VarveFileSystem(AbstractFileSystem):
 
     def _files_in(self, at: Address, host: str, recursive: bool) -> Iterable[File]:
         call, looks = self._call, self._looks(at)
-        if call is None or call.blocks is None or self._may_change(call, at):
+        if call is None:  # The listing goes to a stranger, such as `rsync`, who may take all that it lacks for deleted.
+            return map(File._decode, self.client._entries(at, {"recursive": recursive, "limit": LONGEST_PAGE}, whole=True))
+        if call.blocks is None or self._may_change(call, at):
             return looks.ls(at, recursive) if looks else self.client._list(at, recursive=recursive, page_size=LONGEST_PAGE)
         listed = list(self.client._entries(at, {"recursive": recursive, "blocks": True, "limit": LONGEST_PAGE}))
         call.blocks.update((f"{host}/{file['path']}", blocks_of(file)) for file in listed)
