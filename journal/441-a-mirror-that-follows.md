@@ -17,6 +17,8 @@ short retention makes the mirror skip, and a skip lets all older versions expire
 source's retention. The hold lasts for an hour without progress, so a mirror that is stuck cannot fill its source's disks.
 Both this hold and the mirror's own only put expiry off, which `model/history.pml` already lets happen at any pace.
 
+[443](443-a-mirror-keeps-its-history-across-a-skip.md) has since replaced the choice in this table.
+
 | after versions have expired all the same | verdict |
 | --- | --- |
 | Skip, as a first copy does. | It loses history that only the mirror has. It is done only where the mirror's own retention [would have let that go](bug-skip-trusts-a-raised-retention.md). |

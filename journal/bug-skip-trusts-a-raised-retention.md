@@ -15,5 +15,6 @@ mirror's expiry had yet to pass. Now the source must name a version for the end 
 still cover it. Nobody knows when the mirror's head was replaced, so it counts as standing until now. The test is
 `TestThinningThatIsTurnedOnAtTheSourceTooLateCostsTheMirrorNoHistory`.
 
-**Cost.** Before a skip, a thinned mirror reads its own log, and asks the source once for each such hour or day. Only whole hours and days are asked for, so a
-version can still go up to one of those before its time.
+**That was still wrong.** Only whole hours and days were asked for, but a version's age counts from when it was replaced. So one that had stood for long
+could go up to an hour or a day early. The last fix asks the source nothing, and decides nothing: the mirror keeps its own versions across the skip, and its
+log ages them ([443](443-a-mirror-keeps-its-history-across-a-skip.md)). The test is `TestAnHoursLastVersionOutlastsASkipUntilItsOwnTime`.

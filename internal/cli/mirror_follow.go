@@ -25,6 +25,9 @@ func (a *app) follow(ctx context.Context, options mirror.Options) error {
 		isLevel = false
 		say("still trying: " + messageOf(err))
 	}
+	options.OnMissed = func(after, before uint64) {
+		say(fmt.Sprintf("the source let the versions between %d and %d expire before they were brought, so only those that it still keeps will come", after, before))
+	}
 	err := mirror.Follow(ctx, options)
 	if ctx.Err() != nil && a.timeout == 0 { // To be stopped is how it ends, and no failure of its unit.
 		say("stopped; repeat the command, and it goes on where it was")

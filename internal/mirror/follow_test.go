@@ -199,17 +199,11 @@ func TestAMirrorKeepsTheVersionsThatItsSourceLetsGo(t *testing.T) {
 	from.commit(put("a", "missed"))
 	from.commit(put("a", "last"))
 	from.keep(1)
-	wantError(t, to.follow(from).end(), client.Conflict, "expired before they were brought")
-	status := &varvepb.StatusResponse{}
-	err = to.Query(t.Context(), "tiles", "Status", &varvepb.StatusRequest{}, status)
-	if err != nil || !strings.Contains(fmt.Sprint(status.Problems), "MIRROR_STOPPED") || len(status.Mirrors) != 1 || len(to.log("", "")) != 30 {
-		t.Errorf("the status has %v, %v and %v", status.Problems, status.Mirrors, err)
+	to.catchUp(from)
+	if got := len(to.log("", "")); got != 31 {
+		t.Errorf("the mirror has %d versions, and should lack only one", got)
 	}
-
-	to.must(to.UpdateNamespace(t.Context(), "tiles", client.Settings{KeepVersions: new(uint64(1))}))
-	to.follow(from)
-	to.awaitLevel()
-	to.wantSameAt(from, "v32")
+	wantEqual(t, "the newest version", from, to, func(s site) []client.File { return s.files("v32") })
 }
 
 func TestAMirrorsOwnRetentionSparesSnapshotsOnTheirWayAndOutlastsItsPromotion(t *testing.T) {
@@ -266,6 +260,11 @@ func TestAPromotionWithoutItsSourceChangesNothingAndADeletedSourceLeavesTheMirro
 	must(t, from.DeleteNamespace(t.Context(), "tiles"))
 	from.create()
 	wantError(t, p.end(), client.NotFound, "source has been deleted")
+	status := &varvepb.StatusResponse{}
+	must(t, to.Query(t.Context(), "tiles", "Status", &varvepb.StatusRequest{}, status))
+	if !strings.Contains(fmt.Sprint(status.Problems), "MIRROR_STOPPED") || len(status.Mirrors) != 1 {
+		t.Errorf("the status has %v and %v", status.Problems, status.Mirrors)
+	}
 	wantError(t, to.follow(from).end(), client.Conflict, "another source")
 	_, err := to.promote(false)
 	wantError(t, err, client.Conflict, "--force")

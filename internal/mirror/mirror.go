@@ -45,6 +45,8 @@ type Options struct {
 	// OnLevel and OnTrouble, if set, are told by Follow of the head after each round, and of each new fault that it waits out.
 	OnLevel   func(head uint64)
 	OnTrouble func(error)
+	// OnMissed, if set, is told that the source let the versions between two expire before a mirror that follows had them.
+	OnMissed func(after, before uint64)
 	// SnapshotGrace, unless it is 0, replaces the 30 s for which a mirror that follows keeps each version, whatever its retention.
 	SnapshotGrace time.Duration
 }

@@ -89,9 +89,6 @@ func (p *pass) round(ctx context.Context) error {
 	}
 	t, err := p.resume(ctx, source, mirror)
 	if err == nil && t.head < p.oldest {
-		if err := p.checkSkip(ctx, source, mirror); err != nil {
-			return err
-		}
 		err = p.skipExpired(ctx, t, source)
 	}
 	if err == nil && t.head < p.target {
@@ -140,6 +137,11 @@ func (p *pass) skipExpired(ctx context.Context, t *transfer, source *pb.Namespac
 	if err != nil {
 		return err
 	}
+	if p.OnMissed != nil && p.following && t.head != source.GetOrigin() {
+		p.OnMissed(t.head, p.oldest)
+	}
+	t.skips = true
+	defer func() { t.skips = false }()
 	for _, version := range append(named.between(t.head, p.oldest), p.oldest) {
 		if err := p.keep(ctx, named.take(t.head), t.head); err != nil {
 			return err

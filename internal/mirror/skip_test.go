@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/client"
-	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 )
 
 // fallBehind leaves a mirror with five versions and a retention, whose source has let the sixth expire, and keeps the seventh.
@@ -25,17 +24,16 @@ func fallBehind(t *testing.T, retention client.Settings) (from, to site) {
 	return from, to
 }
 
-// goesOn reports false if the program stops instead of catching up.
-func (s site) goesOn(from site) bool {
+// catchUp runs the program until the mirror is level again.
+func (s site) catchUp(from site) program {
 	p := s.follow(from)
-	s.await("its end, or the source's head", func(ns client.Namespace) bool {
-		return ns.Head == from.describe().Head || ns.Mirror.Following.Stopped
-	})
-	if s.describe().Head == from.describe().Head {
-		return true
-	}
-	wantError(s.t, p.end(), client.Conflict, "expired before they were brought")
-	return false
+	s.awaitLevel()
+	return p
+}
+
+func (s site) awaitThinned(count uint64) {
+	s.t.Helper()
+	s.await(fmt.Sprint(count, " versions behind the oldest"), func(ns client.Namespace) bool { return ns.ThinnedVersions == count })
 }
 
 func TestARetentionThatIsRaisedAtTheSourceTooLateCostsTheMirrorNoHistory(t *testing.T) {
@@ -48,7 +46,7 @@ func TestARetentionThatIsRaisedAtTheSourceTooLateCostsTheMirrorNoHistory(t *test
 		t.Run(name, func(t *testing.T) {
 			from, to := fallBehind(t, c.ours)
 			from.must(from.UpdateNamespace(t.Context(), "tiles", c.theirs))
-			to.goesOn(from)
+			to.catchUp(from)
 			if _, err := to.Stat(t.Context(), at("v3", "a")); err != nil {
 				t.Errorf("a version that the mirror's retention covers gives %v", err)
 			}
@@ -58,17 +56,56 @@ func TestARetentionThatIsRaisedAtTheSourceTooLateCostsTheMirrorNoHistory(t *test
 
 func TestAMirrorGoesOnPastVersionsThatItWouldHaveLetGoItself(t *testing.T) {
 	from, to := fallBehind(t, client.Settings{KeepVersions: new(uint64(2))})
-	if !to.goesOn(from) {
-		t.Error("it has stopped")
-	}
+	to.catchUp(from)
+	to.awaitThinned(0)
+	to.wantClean()
 }
 
 func TestAMirrorThatKeepsAllGoesOnAfterItsSourceLetVersionsExpire(t *testing.T) {
 	from, to := fallBehind(t, client.Settings{KeepVersions: new(uint64(0))})
-	knownbug.Expect(t, "expiry-stops-a-mirror", !to.goesOn(from), "the program stops, and asks for an operator")
-	if got := len(to.log("", "")); got != 5 {
-		t.Errorf("the mirror has %d versions", got)
+	ctx, before := t.Context(), to.log("", "")
+	p := to.catchUp(from)
+	to.wantThinned("the skip", 5, 4, 3, 2, 1)
+	for _, entry := range before {
+		data, _, err := to.Read(ctx, at(client.VersionRef(entry.Version), "a"), client.ReadOptions{})
+		if err != nil || string(data) != fmt.Sprint(entry.Version-1) {
+			t.Errorf("version %d has %q (%v)", entry.Version, data, err)
+		}
 	}
+	_, err := to.Stat(ctx, at("v6", "a"))
+	wantError(t, err, client.NotFound, "the nearest that are kept are v5")
+	// The mirror cannot know whether its own last version or a missed one stood just before the source's oldest.
+	if stat, err := to.Stat(ctx, at(to.log("", "")[0].Time.Add(-time.Millisecond).UTC().Format(time.RFC3339Nano), "a")); client.Code(err) != client.NotFound {
+		t.Errorf("a date in the gap gives %+v and %v", stat, err)
+	}
+	to.must(to.promote(false))
+	must(t, p.end())
+	to.wantClean()
+	to.must(to.UpdateNamespace(ctx, "tiles", client.Settings{KeepVersions: new(uint64(4))}))
+	to.awaitThinned(2)
+	to.wantThinned("a retention of four", 5, 4)
+	to.wantClean()
+}
+
+func TestAnHoursLastVersionOutlastsASkipUntilItsOwnTime(t *testing.T) {
+	t.Parallel()
+	sites := newSites(t, 2)
+	from, to := sites[0], sites[1]
+	from.createWithPast(3)
+	// The third version has stood for months, so an hour has not passed since it was replaced, though its own hour is long over.
+	from.commit(put("a", "replaces it"))
+	p := to.followForced(from)
+	to.awaitLevel()
+	p.kill()
+	thinning := client.Settings{KeepVersions: new(uint64(1)), KeepHourly: new(time.Minute)}
+	from.commit(put("a", "missed"))
+	from.commit(put("a", "last"))
+	from.keep(1)
+	for _, s := range sites {
+		s.must(s.UpdateNamespace(t.Context(), "tiles", thinning))
+	}
+	to.catchUp(from)
+	to.must(to.Stat(t.Context(), at("v3", "a")))
 }
 
 func TestThinningThatIsTurnedOnAtTheSourceTooLateCostsTheMirrorNoHistory(t *testing.T) {
@@ -84,7 +121,6 @@ func TestThinningThatIsTurnedOnAtTheSourceTooLateCostsTheMirrorNoHistory(t *test
 		"days, late":           {daily, true, []string{"v6", "v11"}},
 		"days, in time":        {daily, false, []string{"v6", "v11"}},
 		"the head alone, late": {client.Settings{KeepVersions: one, KeepHourly: new(2 * time.Hour)}, true, []string{"v11"}},
-		"aged out, late":       {client.Settings{KeepVersions: one, KeepHourly: new(time.Minute)}, true, nil},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -102,9 +138,7 @@ func TestThinningThatIsTurnedOnAtTheSourceTooLateCostsTheMirrorNoHistory(t *test
 			from.commit(put("a", "last"))
 			from.keep(1)
 			from.must(from.UpdateNamespace(t.Context(), "tiles", c.thinning))
-			if went, want := to.goesOn(from), !c.late || c.kept == nil; went != want {
-				t.Errorf("the mirror goes on: %v, want %v", went, want)
-			}
+			to.catchUp(from)
 			for _, ref := range c.kept {
 				if _, err := to.Stat(t.Context(), at(ref, "a")); err != nil {
 					t.Errorf("%s, which the mirror's thinning covers, gives %v", ref, err)

@@ -22,6 +22,8 @@ type transfer struct {
 	// transaction takes the parts. staged is the last of them, until its version is made.
 	transaction string
 	staged      *pb.StagedVersion
+	// skips is set while it goes past versions that have expired at the source.
+	skips bool
 	// branch is the name of the one that is being brought, which is also its transaction.
 	branch   string
 	branchID uint64
@@ -103,7 +105,11 @@ func (t *transfer) importBatch(ctx context.Context, b batch) error {
 
 func (t *transfer) importPart(ctx context.Context, part *pb.FeedVersion) (err error) {
 	if part.From == "" && t.branch == "" {
-		if t.transaction, err = t.begin(ctx); err != nil {
+		t.transaction, err = t.begin(ctx)
+		if err == nil && t.skips {
+			err = t.keepOwn(ctx)
+		}
+		if err != nil {
 			return err
 		}
 	}

@@ -17,6 +17,8 @@ func mirrorClauses() []clause {
 		inFile("mirror-past-the-gate", "TestAnImportNeedsEveryBlockWhole", imports, "lease.Id); refused != nil", "lease.Id); false"),
 		inFile("mirror-shows-skipped-versions", "TestVersionsThatAnImportSkipsHaveExpiredEvenWhileItIsFolded",
 			imports, "h.Head, h.Oldest = entry.Version-1, entry.Version", "h.Head = entry.Version - 1"),
+		inMirror("mirror-skips-its-own-history", "TestAnHoursLastVersionOutlastsASkipUntilItsOwnTime",
+			"mirror/skip.go", "return thins(s) && !inOnePeriod(entry, next, time.Hour)", "return false"),
 		inFile("mirror-expires-before-its-fold", "TestVersionsThatAnImportSkipsHaveExpiredEvenWhileItIsFolded",
 			"metadata/namespace/tree/expiry.go", " || foldsSkipped(h)", ""),
 		inFile("mirror-recovers-into-its-sources-numbers", "TestARecoveredMirrorKeepsApartFromItsRecoveredSource", life, "era.Offset(next)", "era.Offset(0)"),
