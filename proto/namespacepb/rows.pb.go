@@ -1780,7 +1780,9 @@ type Version struct {
 	// Its changes, in the order of their paths. If there are none here, each has a row.
 	Listed    []*Changed `protobuf:"bytes,8,rep,name=listed,proto3" json:"listed,omitempty"`
 	Committer string     `protobuf:"bytes,12,opt,name=committer,proto3" json:"committer,omitempty"`
-	Labels    []string   `protobuf:"bytes,195,rep,name=labels,proto3" json:"labels,omitempty"`
+	// From level 3 on, as in the commit's options.
+	CommitterMark uint64   `protobuf:"fixed64,260,opt,name=committer_mark,json=committerMark,proto3" json:"committer_mark,omitempty"`
+	Labels        []string `protobuf:"bytes,195,rep,name=labels,proto3" json:"labels,omitempty"`
 	// Only in a setback (see Header): the one before it, or 0.
 	PreviousSetback uint64 `protobuf:"varint,338,opt,name=previous_setback,json=previousSetback,proto3" json:"previous_setback,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -1864,6 +1866,13 @@ func (x *Version) GetCommitter() string {
 		return x.Committer
 	}
 	return ""
+}
+
+func (x *Version) GetCommitterMark() uint64 {
+	if x != nil {
+		return x.CommitterMark
+	}
+	return 0
 }
 
 func (x *Version) GetLabels() []string {
@@ -4592,7 +4601,7 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\x06blocks\x18\x01 \x03(\v2\x12.varve.block.BlockR\x06blocks\"\\\n" +
 	"\aHistory\x12\x1b\n" +
 	"\tlogged_ms\x18\x01 \x01(\x04R\bloggedMs\x124\n" +
-	"\bversions\x18\x02 \x03(\v2\x18.varve.namespace.VersionR\bversions\"\xb6\x02\n" +
+	"\bversions\x18\x02 \x03(\v2\x18.varve.namespace.VersionR\bversions\"\xde\x02\n" +
 	"\aVersion\x12\x17\n" +
 	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\x12\x18\n" +
 	"\amessage\x18\x03 \x01(\tR\amessage\x12\x16\n" +
@@ -4600,7 +4609,8 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\achanges\x18\x06 \x01(\x04R\achanges\x12%\n" +
 	"\x0echanges_before\x18\a \x01(\x04R\rchangesBefore\x120\n" +
 	"\x06listed\x18\b \x03(\v2\x18.varve.namespace.ChangedR\x06listed\x12\x1c\n" +
-	"\tcommitter\x18\f \x01(\tR\tcommitter\x12\x17\n" +
+	"\tcommitter\x18\f \x01(\tR\tcommitter\x12&\n" +
+	"\x0ecommitter_mark\x18\x84\x02 \x01(\x06R\rcommitterMark\x12\x17\n" +
 	"\x06labels\x18\xc3\x01 \x03(\tR\x06labels\x12*\n" +
 	"\x10previous_setback\x18\xd2\x02 \x01(\x04R\x0fpreviousSetbackJ\x04\b\x02\x10\x03J\x04\b\x04\x10\x05\"\xa7\x01\n" +
 	"\aChanged\x12\x12\n" +

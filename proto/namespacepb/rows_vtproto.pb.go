@@ -548,6 +548,7 @@ func (m *Version) CloneVT() *Version {
 	r.Changes = m.Changes
 	r.ChangesBefore = m.ChangesBefore
 	r.Committer = m.Committer
+	r.CommitterMark = m.CommitterMark
 	r.PreviousSetback = m.PreviousSetback
 	if rhs := m.Listed; rhs != nil {
 		tmpContainer := make([]*Changed, len(rhs))
@@ -3043,6 +3044,14 @@ func (m *Version) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x15
 		i--
 		dAtA[i] = 0x90
+	}
+	if m.CommitterMark != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CommitterMark))
+		i--
+		dAtA[i] = 0x10
+		i--
+		dAtA[i] = 0xa1
 	}
 	if len(m.Labels) > 0 {
 		for iNdEx := len(m.Labels) - 1; iNdEx >= 0; iNdEx-- {
@@ -6291,6 +6300,9 @@ func (m *Version) SizeVT() (n int) {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.CommitterMark != 0 {
+		n += 10
 	}
 	if m.PreviousSetback != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PreviousSetback))
@@ -11650,6 +11662,16 @@ func (m *Version) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Labels = append(m.Labels, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 260:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommitterMark", wireType)
+			}
+			m.CommitterMark = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CommitterMark = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 338:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field PreviousSetback", wireType)

@@ -6058,6 +6058,8 @@ type CommitOptions struct {
 	Committer string `protobuf:"bytes,12,opt,name=committer,proto3" json:"committer,omitempty"`
 	// From level 3 on, the gateway sets this too: that key is an admin of the namespace.
 	ByAdmin bool `protobuf:"varint,196,opt,name=by_admin,json=byAdmin,proto3" json:"by_admin,omitempty"`
+	// And this, for a key that is limited to folders: it tells that key from any other that has had its name.
+	CommitterMark uint64 `protobuf:"fixed64,260,opt,name=committer_mark,json=committerMark,proto3" json:"committer_mark,omitempty"`
 	// If set, the idempotency key compares these 32 bytes instead of the changes. It is for a caller that works its changes
 	// out from the newest version, and so would send others in a repeat.
 	KeyDigest []byte `protobuf:"bytes,105,opt,name=key_digest,json=keyDigest,proto3" json:"key_digest,omitempty"`
@@ -6147,6 +6149,13 @@ func (x *CommitOptions) GetByAdmin() bool {
 		return x.ByAdmin
 	}
 	return false
+}
+
+func (x *CommitOptions) GetCommitterMark() uint64 {
+	if x != nil {
+		return x.CommitterMark
+	}
+	return 0
 }
 
 func (x *CommitOptions) GetKeyDigest() []byte {
@@ -7690,6 +7699,8 @@ type LogEntry struct {
 	Expired bool `protobuf:"varint,7,opt,name=expired,proto3" json:"expired,omitempty"`
 	// The name of the key that made the commit. Unlike the author, it cannot be chosen.
 	Committer string `protobuf:"bytes,12,opt,name=committer,proto3" json:"committer,omitempty"`
+	// As in the commit's options. A feed leaves it out, since it means nothing in another cluster.
+	CommitterMark uint64 `protobuf:"fixed64,260,opt,name=committer_mark,json=committerMark,proto3" json:"committer_mark,omitempty"`
 	// Each is KEY=VALUE.
 	Labels []string `protobuf:"bytes,195,rep,name=labels,proto3" json:"labels,omitempty"`
 	// The entry stands for all the commits since the kept version before it, which have been thinned out. In a folder's log, the folder
@@ -7787,6 +7798,13 @@ func (x *LogEntry) GetCommitter() string {
 		return x.Committer
 	}
 	return ""
+}
+
+func (x *LogEntry) GetCommitterMark() uint64 {
+	if x != nil {
+		return x.CommitterMark
+	}
+	return 0
 }
 
 func (x *LogEntry) GetLabels() []string {
@@ -12794,7 +12812,7 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\n" +
 	"missing_ok\x18\x04 \x01(\bR\tmissingOk\"$\n" +
 	"\aRestore\x12\x19\n" +
-	"\bfrom_ref\x18\x01 \x01(\tR\afromRef\"\xda\x02\n" +
+	"\bfrom_ref\x18\x01 \x01(\tR\afromRef\"\x82\x03\n" +
 	"\rCommitOptions\x122\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\v2\x13.varve.v1.RequestIdR\trequestId\x12\x18\n" +
@@ -12803,7 +12821,8 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\aif_head\x18\x04 \x01(\x04H\x00R\x06ifHead\x88\x01\x01\x12\x16\n" +
 	"\x06author\x18\x05 \x01(\tR\x06author\x12\x1c\n" +
 	"\tcommitter\x18\f \x01(\tR\tcommitter\x12\x1a\n" +
-	"\bby_admin\x18\xc4\x01 \x01(\bR\abyAdmin\x12\x1d\n" +
+	"\bby_admin\x18\xc4\x01 \x01(\bR\abyAdmin\x12&\n" +
+	"\x0ecommitter_mark\x18\x84\x02 \x01(\x06R\rcommitterMark\x12\x1d\n" +
 	"\n" +
 	"key_digest\x18i \x01(\fR\tkeyDigest\x12\x1e\n" +
 	"\n" +
@@ -12935,7 +12954,7 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\x06labels\x18\xc3\x01 \x03(\tR\x06labels\"O\n" +
 	"\vLogResponse\x12,\n" +
 	"\aentries\x18\x01 \x03(\v2\x12.varve.v1.LogEntryR\aentries\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\x04R\x04next\"\xc9\x02\n" +
+	"\x04next\x18\x02 \x01(\x04R\x04next\"\xf1\x02\n" +
 	"\bLogEntry\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x12\x16\n" +
@@ -12944,7 +12963,8 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\achanges\x18\x05 \x01(\x04R\achanges\x12\x16\n" +
 	"\x06action\x18\x06 \x01(\tR\x06action\x12\x18\n" +
 	"\aexpired\x18\a \x01(\bR\aexpired\x12\x1c\n" +
-	"\tcommitter\x18\f \x01(\tR\tcommitter\x12\x17\n" +
+	"\tcommitter\x18\f \x01(\tR\tcommitter\x12&\n" +
+	"\x0ecommitter_mark\x18\x84\x02 \x01(\x06R\rcommitterMark\x12\x17\n" +
 	"\x06labels\x18\xc3\x01 \x03(\tR\x06labels\x12\x18\n" +
 	"\athinned\x18x \x01(\bR\athinned\x12\x17\n" +
 	"\akept_in\x18y \x01(\x04R\x06keptIn\x12\"\n" +

@@ -2036,6 +2036,7 @@ func (m *CommitOptions) CloneVT() *CommitOptions {
 	r.Author = m.Author
 	r.Committer = m.Committer
 	r.ByAdmin = m.ByAdmin
+	r.CommitterMark = m.CommitterMark
 	if rhs := m.IfHead; rhs != nil {
 		tmpVal := *rhs
 		r.IfHead = &tmpVal
@@ -2616,6 +2617,7 @@ func (m *LogEntry) CloneVT() *LogEntry {
 	r.Action = m.Action
 	r.Expired = m.Expired
 	r.Committer = m.Committer
+	r.CommitterMark = m.CommitterMark
 	r.Thinned = m.Thinned
 	r.KeptIn = m.KeptIn
 	r.Kept = m.Kept.CloneVT()
@@ -9609,6 +9611,14 @@ func (m *CommitOptions) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xca
 	}
+	if m.CommitterMark != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CommitterMark))
+		i--
+		dAtA[i] = 0x10
+		i--
+		dAtA[i] = 0xa1
+	}
 	if m.ByAdmin {
 		i--
 		if m.ByAdmin {
@@ -11146,6 +11156,14 @@ func (m *LogEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CommitterMark != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CommitterMark))
+		i--
+		dAtA[i] = 0x10
+		i--
+		dAtA[i] = 0xa1
 	}
 	if len(m.Labels) > 0 {
 		for iNdEx := len(m.Labels) - 1; iNdEx >= 0; iNdEx-- {
@@ -17538,6 +17556,9 @@ func (m *CommitOptions) SizeVT() (n int) {
 	if m.ByAdmin {
 		n += 3
 	}
+	if m.CommitterMark != 0 {
+		n += 10
+	}
 	l = len(m.WriteName)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -18188,6 +18209,9 @@ func (m *LogEntry) SizeVT() (n int) {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.CommitterMark != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -33512,6 +33536,16 @@ func (m *CommitOptions) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ByAdmin = bool(v != 0)
+		case 260:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommitterMark", wireType)
+			}
+			m.CommitterMark = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CommitterMark = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 521:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field WriteName", wireType)
@@ -37683,6 +37717,16 @@ func (m *LogEntry) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Labels = append(m.Labels, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 260:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommitterMark", wireType)
+			}
+			m.CommitterMark = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CommitterMark = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
