@@ -4715,6 +4715,9 @@ type References struct {
 	Unresolved bool `protobuf:"varint,345,opt,name=unresolved,proto3" json:"unresolved,omitempty"`
 	// The previous copies that have blocks of the pack that was asked about.
 	PreviousCopies []*blockpb.Pack `protobuf:"bytes,485,rep,name=previous_copies,json=previousCopies,proto3" json:"previous_copies,omitempty"`
+	// From level 3 on: the named blocks that lie in that pack, without the pack, and for each a file that has it.
+	Named      []*blockpb.Place `protobuf:"bytes,225,rep,name=named,proto3" json:"named,omitempty"`
+	NamedPaths []string         `protobuf:"bytes,226,rep,name=named_paths,json=namedPaths,proto3" json:"named_paths,omitempty"`
 	// The last entry that had made the transaction, or written a file there. It is 0 if there is none of that name.
 	Written uint64 `protobuf:"varint,520,opt,name=written,proto3" json:"written,omitempty"`
 	// Some of the changes may replace what their transaction has written, which no version keeps.
@@ -4830,6 +4833,20 @@ func (x *References) GetUnresolved() bool {
 func (x *References) GetPreviousCopies() []*blockpb.Pack {
 	if x != nil {
 		return x.PreviousCopies
+	}
+	return nil
+}
+
+func (x *References) GetNamed() []*blockpb.Place {
+	if x != nil {
+		return x.Named
+	}
+	return nil
+}
+
+func (x *References) GetNamedPaths() []string {
+	if x != nil {
+		return x.NamedPaths
 	}
 	return nil
 }
@@ -7392,7 +7409,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"OF_INTENTS\x10\x02\x12\x11\n" +
 	"\rOF_OVERRIDDEN\x10\x03\x12\n" +
 	"\n" +
-	"\x06OF_ALL\x10\x04\"\xfb\x03\n" +
+	"\x06OF_ALL\x10\x04\"\xc8\x04\n" +
 	"\n" +
 	"References\x12'\n" +
 	"\x05packs\x18\x01 \x03(\v2\x11.varve.block.PackR\x05packs\x12\x14\n" +
@@ -7409,7 +7426,10 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\n" +
 	"unresolved\x18\xd9\x02 \x01(\bR\n" +
 	"unresolved\x12;\n" +
-	"\x0fprevious_copies\x18\xe5\x03 \x03(\v2\x11.varve.block.PackR\x0epreviousCopies\x12\x19\n" +
+	"\x0fprevious_copies\x18\xe5\x03 \x03(\v2\x11.varve.block.PackR\x0epreviousCopies\x12)\n" +
+	"\x05named\x18\xe1\x01 \x03(\v2\x12.varve.block.PlaceR\x05named\x12 \n" +
+	"\vnamed_paths\x18\xe2\x01 \x03(\tR\n" +
+	"namedPaths\x12\x19\n" +
 	"\awritten\x18\x88\x04 \x01(\x04R\awritten\x12\x1e\n" +
 	"\n" +
 	"overwrites\x18< \x01(\bR\n" +
@@ -7762,13 +7782,13 @@ var file_namespacepb_commands_proto_goTypes = []any{
 	(*StagedCommit)(nil),                     // 107: varve.namespace.StagedCommit
 	(*varvepb.Contested)(nil),                // 108: varve.v1.Contested
 	(Detail)(0),                              // 109: varve.namespace.Detail
-	(*varvepb.ListResponse)(nil),             // 110: varve.v1.ListResponse
-	(*varvepb.Namespace)(nil),                // 111: varve.v1.Namespace
-	(*varvepb.ListSnapshotsResponse)(nil),    // 112: varve.v1.ListSnapshotsResponse
-	(*varvepb.LogResponse)(nil),              // 113: varve.v1.LogResponse
-	(*varvepb.DiffResponse)(nil),             // 114: varve.v1.DiffResponse
-	(*varvepb.ListTransactionsResponse)(nil), // 115: varve.v1.ListTransactionsResponse
-	(*blockpb.Place)(nil),                    // 116: varve.block.Place
+	(*blockpb.Place)(nil),                    // 110: varve.block.Place
+	(*varvepb.ListResponse)(nil),             // 111: varve.v1.ListResponse
+	(*varvepb.Namespace)(nil),                // 112: varve.v1.Namespace
+	(*varvepb.ListSnapshotsResponse)(nil),    // 113: varve.v1.ListSnapshotsResponse
+	(*varvepb.LogResponse)(nil),              // 114: varve.v1.LogResponse
+	(*varvepb.DiffResponse)(nil),             // 115: varve.v1.DiffResponse
+	(*varvepb.ListTransactionsResponse)(nil), // 116: varve.v1.ListTransactionsResponse
 	(*varvepb.ListLostResponse)(nil),         // 117: varve.v1.ListLostResponse
 	(*Listing)(nil),                          // 118: varve.namespace.Listing
 	(*Key)(nil),                              // 119: varve.namespace.Key
@@ -7898,72 +7918,73 @@ var file_namespacepb_commands_proto_depIdxs = []int32{
 	22,  // 115: varve.namespace.References.jobs:type_name -> varve.namespace.Change
 	88,  // 116: varve.namespace.References.from_pack:type_name -> varve.block.PackId
 	81,  // 117: varve.namespace.References.previous_copies:type_name -> varve.block.Pack
-	88,  // 118: varve.namespace.Survey.skip:type_name -> varve.block.PackId
-	58,  // 119: varve.namespace.Survey.recodable:type_name -> varve.namespace.Recodable
-	56,  // 120: varve.namespace.Survey.weak:type_name -> varve.namespace.PackOffset
-	74,  // 121: varve.namespace.PreviousCopies.found:type_name -> varve.namespace.PreviousCopies.Found
-	81,  // 122: varve.namespace.PreviousCopies.successors:type_name -> varve.block.Pack
-	77,  // 123: varve.namespace.PreviousCopies.settings:type_name -> varve.v1.Settings
-	88,  // 124: varve.namespace.PackOffset.pack:type_name -> varve.block.PackId
-	98,  // 125: varve.namespace.Weak.schemes:type_name -> varve.v1.Scheme
-	56,  // 126: varve.namespace.Weak.next:type_name -> varve.namespace.PackOffset
-	77,  // 127: varve.namespace.Weak.settings:type_name -> varve.v1.Settings
-	88,  // 128: varve.namespace.Recodable.from_pack:type_name -> varve.block.PackId
-	88,  // 129: varve.namespace.Recodable.runt:type_name -> varve.block.PackId
-	77,  // 130: varve.namespace.Recodables.settings:type_name -> varve.v1.Settings
-	2,   // 131: varve.namespace.Inspect.settled:type_name -> varve.namespace.Inspect.Settled
-	62,  // 132: varve.namespace.Inspection.needs:type_name -> varve.namespace.Need
-	75,  // 133: varve.namespace.Inspection.counts:type_name -> varve.namespace.Inspection.CountsEntry
-	81,  // 134: varve.namespace.Need.pack:type_name -> varve.block.Pack
-	76,  // 135: varve.namespace.TakeInventory.checked:type_name -> varve.namespace.TakeInventory.CheckedEntry
-	64,  // 136: varve.namespace.Inventories.stores:type_name -> varve.namespace.Inventory
-	94,  // 137: varve.namespace.Census.stores:type_name -> varve.namespace.Store
-	83,  // 138: varve.namespace.Answer.error:type_name -> varve.v1.Error
-	70,  // 139: varve.namespace.Answer.located:type_name -> varve.namespace.Located
-	110, // 140: varve.namespace.Answer.listing:type_name -> varve.v1.ListResponse
-	111, // 141: varve.namespace.Answer.description:type_name -> varve.v1.Namespace
-	112, // 142: varve.namespace.Answer.snapshots:type_name -> varve.v1.ListSnapshotsResponse
-	71,  // 143: varve.namespace.Answer.counted:type_name -> varve.namespace.Counted
-	113, // 144: varve.namespace.Answer.log:type_name -> varve.v1.LogResponse
-	114, // 145: varve.namespace.Answer.diff:type_name -> varve.v1.DiffResponse
-	115, // 146: varve.namespace.Answer.transactions:type_name -> varve.v1.ListTransactionsResponse
-	0,   // 147: varve.namespace.Answer.verdicts:type_name -> varve.namespace.Verdict
-	55,  // 148: varve.namespace.Answer.previous_copies:type_name -> varve.namespace.PreviousCopies
-	116, // 149: varve.namespace.Answer.places:type_name -> varve.block.Place
-	61,  // 150: varve.namespace.Answer.inspection:type_name -> varve.namespace.Inspection
-	65,  // 151: varve.namespace.Answer.inventories:type_name -> varve.namespace.Inventories
-	117, // 152: varve.namespace.Answer.lost:type_name -> varve.v1.ListLostResponse
-	59,  // 153: varve.namespace.Answer.recodables:type_name -> varve.namespace.Recodables
-	118, // 154: varve.namespace.Answer.objects:type_name -> varve.namespace.Listing
-	57,  // 155: varve.namespace.Answer.weak:type_name -> varve.namespace.Weak
-	43,  // 156: varve.namespace.Answer.held:type_name -> varve.namespace.Held
-	51,  // 157: varve.namespace.Answer.references:type_name -> varve.namespace.References
-	119, // 158: varve.namespace.Answer.call:type_name -> varve.namespace.Key
-	70,  // 159: varve.namespace.Answer.many:type_name -> varve.namespace.Located
-	25,  // 160: varve.namespace.Answer.awaited:type_name -> varve.namespace.Awaited
-	120, // 161: varve.namespace.Answer.feed:type_name -> varve.v1.FeedResponse
-	121, // 162: varve.namespace.Answer.used_keys:type_name -> varve.v1.UsedKeys
-	40,  // 163: varve.namespace.Answer.reviewed:type_name -> varve.namespace.Reviewed
-	122, // 164: varve.namespace.Answer.history:type_name -> varve.v1.MeasureHistoryResponse
-	37,  // 165: varve.namespace.Answer.news:type_name -> varve.namespace.News
-	123, // 166: varve.namespace.Located.file:type_name -> varve.v1.File
-	116, // 167: varve.namespace.Located.places:type_name -> varve.block.Place
-	92,  // 168: varve.namespace.Located.object:type_name -> varve.namespace.Object
-	91,  // 169: varve.namespace.Located.blocks:type_name -> varve.block.Block
-	116, // 170: varve.namespace.Located.previous_copies:type_name -> varve.block.Place
-	83,  // 171: varve.namespace.Located.error:type_name -> varve.v1.Error
-	98,  // 172: varve.namespace.Counted.held_widest:type_name -> varve.v1.Scheme
-	77,  // 173: varve.namespace.Counted.settings:type_name -> varve.v1.Settings
-	98,  // 174: varve.namespace.Counted.schemes:type_name -> varve.v1.Scheme
-	124, // 175: varve.namespace.Counted.following:type_name -> varve.v1.Following
-	125, // 176: varve.namespace.Counted.largest_holder:type_name -> varve.v1.OpenTransactions
-	84,  // 177: varve.namespace.FindCall.attempt:type_name -> varve.namespace.Attempt
-	116, // 178: varve.namespace.PreviousCopies.Found.places:type_name -> varve.block.Place
-	179, // [179:179] is the sub-list for method output_type
-	179, // [179:179] is the sub-list for method input_type
-	179, // [179:179] is the sub-list for extension type_name
-	179, // [179:179] is the sub-list for extension extendee
-	0,   // [0:179] is the sub-list for field type_name
+	110, // 118: varve.namespace.References.named:type_name -> varve.block.Place
+	88,  // 119: varve.namespace.Survey.skip:type_name -> varve.block.PackId
+	58,  // 120: varve.namespace.Survey.recodable:type_name -> varve.namespace.Recodable
+	56,  // 121: varve.namespace.Survey.weak:type_name -> varve.namespace.PackOffset
+	74,  // 122: varve.namespace.PreviousCopies.found:type_name -> varve.namespace.PreviousCopies.Found
+	81,  // 123: varve.namespace.PreviousCopies.successors:type_name -> varve.block.Pack
+	77,  // 124: varve.namespace.PreviousCopies.settings:type_name -> varve.v1.Settings
+	88,  // 125: varve.namespace.PackOffset.pack:type_name -> varve.block.PackId
+	98,  // 126: varve.namespace.Weak.schemes:type_name -> varve.v1.Scheme
+	56,  // 127: varve.namespace.Weak.next:type_name -> varve.namespace.PackOffset
+	77,  // 128: varve.namespace.Weak.settings:type_name -> varve.v1.Settings
+	88,  // 129: varve.namespace.Recodable.from_pack:type_name -> varve.block.PackId
+	88,  // 130: varve.namespace.Recodable.runt:type_name -> varve.block.PackId
+	77,  // 131: varve.namespace.Recodables.settings:type_name -> varve.v1.Settings
+	2,   // 132: varve.namespace.Inspect.settled:type_name -> varve.namespace.Inspect.Settled
+	62,  // 133: varve.namespace.Inspection.needs:type_name -> varve.namespace.Need
+	75,  // 134: varve.namespace.Inspection.counts:type_name -> varve.namespace.Inspection.CountsEntry
+	81,  // 135: varve.namespace.Need.pack:type_name -> varve.block.Pack
+	76,  // 136: varve.namespace.TakeInventory.checked:type_name -> varve.namespace.TakeInventory.CheckedEntry
+	64,  // 137: varve.namespace.Inventories.stores:type_name -> varve.namespace.Inventory
+	94,  // 138: varve.namespace.Census.stores:type_name -> varve.namespace.Store
+	83,  // 139: varve.namespace.Answer.error:type_name -> varve.v1.Error
+	70,  // 140: varve.namespace.Answer.located:type_name -> varve.namespace.Located
+	111, // 141: varve.namespace.Answer.listing:type_name -> varve.v1.ListResponse
+	112, // 142: varve.namespace.Answer.description:type_name -> varve.v1.Namespace
+	113, // 143: varve.namespace.Answer.snapshots:type_name -> varve.v1.ListSnapshotsResponse
+	71,  // 144: varve.namespace.Answer.counted:type_name -> varve.namespace.Counted
+	114, // 145: varve.namespace.Answer.log:type_name -> varve.v1.LogResponse
+	115, // 146: varve.namespace.Answer.diff:type_name -> varve.v1.DiffResponse
+	116, // 147: varve.namespace.Answer.transactions:type_name -> varve.v1.ListTransactionsResponse
+	0,   // 148: varve.namespace.Answer.verdicts:type_name -> varve.namespace.Verdict
+	55,  // 149: varve.namespace.Answer.previous_copies:type_name -> varve.namespace.PreviousCopies
+	110, // 150: varve.namespace.Answer.places:type_name -> varve.block.Place
+	61,  // 151: varve.namespace.Answer.inspection:type_name -> varve.namespace.Inspection
+	65,  // 152: varve.namespace.Answer.inventories:type_name -> varve.namespace.Inventories
+	117, // 153: varve.namespace.Answer.lost:type_name -> varve.v1.ListLostResponse
+	59,  // 154: varve.namespace.Answer.recodables:type_name -> varve.namespace.Recodables
+	118, // 155: varve.namespace.Answer.objects:type_name -> varve.namespace.Listing
+	57,  // 156: varve.namespace.Answer.weak:type_name -> varve.namespace.Weak
+	43,  // 157: varve.namespace.Answer.held:type_name -> varve.namespace.Held
+	51,  // 158: varve.namespace.Answer.references:type_name -> varve.namespace.References
+	119, // 159: varve.namespace.Answer.call:type_name -> varve.namespace.Key
+	70,  // 160: varve.namespace.Answer.many:type_name -> varve.namespace.Located
+	25,  // 161: varve.namespace.Answer.awaited:type_name -> varve.namespace.Awaited
+	120, // 162: varve.namespace.Answer.feed:type_name -> varve.v1.FeedResponse
+	121, // 163: varve.namespace.Answer.used_keys:type_name -> varve.v1.UsedKeys
+	40,  // 164: varve.namespace.Answer.reviewed:type_name -> varve.namespace.Reviewed
+	122, // 165: varve.namespace.Answer.history:type_name -> varve.v1.MeasureHistoryResponse
+	37,  // 166: varve.namespace.Answer.news:type_name -> varve.namespace.News
+	123, // 167: varve.namespace.Located.file:type_name -> varve.v1.File
+	110, // 168: varve.namespace.Located.places:type_name -> varve.block.Place
+	92,  // 169: varve.namespace.Located.object:type_name -> varve.namespace.Object
+	91,  // 170: varve.namespace.Located.blocks:type_name -> varve.block.Block
+	110, // 171: varve.namespace.Located.previous_copies:type_name -> varve.block.Place
+	83,  // 172: varve.namespace.Located.error:type_name -> varve.v1.Error
+	98,  // 173: varve.namespace.Counted.held_widest:type_name -> varve.v1.Scheme
+	77,  // 174: varve.namespace.Counted.settings:type_name -> varve.v1.Settings
+	98,  // 175: varve.namespace.Counted.schemes:type_name -> varve.v1.Scheme
+	124, // 176: varve.namespace.Counted.following:type_name -> varve.v1.Following
+	125, // 177: varve.namespace.Counted.largest_holder:type_name -> varve.v1.OpenTransactions
+	84,  // 178: varve.namespace.FindCall.attempt:type_name -> varve.namespace.Attempt
+	110, // 179: varve.namespace.PreviousCopies.Found.places:type_name -> varve.block.Place
+	180, // [180:180] is the sub-list for method output_type
+	180, // [180:180] is the sub-list for method input_type
+	180, // [180:180] is the sub-list for extension type_name
+	180, // [180:180] is the sub-list for extension extendee
+	0,   // [0:180] is the sub-list for field type_name
 }
 
 func init() { file_namespacepb_commands_proto_init() }

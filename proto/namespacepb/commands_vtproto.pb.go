@@ -2029,6 +2029,22 @@ func (m *References) CloneVT() *References {
 		}
 		r.PreviousCopies = tmpContainer
 	}
+	if rhs := m.Named; rhs != nil {
+		tmpContainer := make([]*blockpb.Place, len(rhs))
+		for k, v := range rhs {
+			if vtpb, ok := interface{}(v).(interface{ CloneVT() *blockpb.Place }); ok {
+				tmpContainer[k] = vtpb.CloneVT()
+			} else {
+				tmpContainer[k] = proto.Clone(v).(*blockpb.Place)
+			}
+		}
+		r.Named = tmpContainer
+	}
+	if rhs := m.NamedPaths; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.NamedPaths = tmpContainer
+	}
 	if rhs := m.Ranges; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -8092,6 +8108,43 @@ func (m *References) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc8
 	}
+	if len(m.NamedPaths) > 0 {
+		for iNdEx := len(m.NamedPaths) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.NamedPaths[iNdEx])
+			copy(dAtA[i:], m.NamedPaths[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.NamedPaths[iNdEx])))
+			i--
+			dAtA[i] = 0xe
+			i--
+			dAtA[i] = 0x92
+		}
+	}
+	if len(m.Named) > 0 {
+		for iNdEx := len(m.Named) - 1; iNdEx >= 0; iNdEx-- {
+			if vtmsg, ok := interface{}(m.Named[iNdEx]).(interface {
+				MarshalToSizedBufferVT([]byte) (int, error)
+			}); ok {
+				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+				if err != nil {
+					return 0, err
+				}
+				i -= size
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			} else {
+				encoded, err := proto.Marshal(m.Named[iNdEx])
+				if err != nil {
+					return 0, err
+				}
+				i -= len(encoded)
+				copy(dAtA[i:], encoded)
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+			}
+			i--
+			dAtA[i] = 0xe
+			i--
+			dAtA[i] = 0x8a
+		}
+	}
 	if m.Overwrites {
 		i--
 		if m.Overwrites {
@@ -13052,6 +13105,24 @@ func (m *References) SizeVT() (n int) {
 	}
 	if m.Overwrites {
 		n += 3
+	}
+	if len(m.Named) > 0 {
+		for _, e := range m.Named {
+			if size, ok := interface{}(e).(interface {
+				SizeVT() int
+			}); ok {
+				l = size.SizeVT()
+			} else {
+				l = proto.Size(e)
+			}
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.NamedPaths) > 0 {
+		for _, s := range m.NamedPaths {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	if m.Unresolved {
 		n += 3
@@ -25603,6 +25674,80 @@ func (m *References) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Overwrites = bool(v != 0)
+		case 225:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Named", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Named = append(m.Named, &blockpb.Place{})
+			if unmarshal, ok := interface{}(m.Named[len(m.Named)-1]).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Named[len(m.Named)-1]); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
+		case 226:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NamedPaths", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.NamedPaths = append(m.NamedPaths, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		case 345:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Unresolved", wireType)

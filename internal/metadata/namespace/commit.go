@@ -20,7 +20,7 @@ func (s step) commit(commit *pb.Commit, id *varvepb.RequestId) *pb.Result {
 	if err := s.confineRestores(commit.Changes); err != nil {
 		return apply.Failed(err)
 	}
-	s.previousCopiesAsked = commit.Unconfirmed.GetCode() == errs.Damaged
+	s.unconfirmed = commit.Unconfirmed
 	froze := s.thaw(id)
 	if commit.Transaction != "" {
 		if err := s.checkBranchMeant(commit.Transaction, commit.BranchId); err != nil {

@@ -95,8 +95,8 @@ func Open(rows *tables.Reader) (*Machine, error) {
 type step struct {
 	*Machine
 	*scratch
-	// previousCopiesAsked says that their stores have been asked about the commit, and so know more than the rows.
-	previousCopiesAsked bool
+	// unconfirmed is what the stores have said against the commit, or nil. They know more than the rows.
+	unconfirmed *errs.Error
 }
 
 // newStep completes an entry's context, and gives each part its share of it.

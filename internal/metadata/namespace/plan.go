@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/blocks"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/sets"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/tree"
@@ -322,9 +323,9 @@ func (p *plan) copy(change *varvepb.Change, path string, file *pb.File) error {
 // reuse writes a file that the namespace already has (rule 4). A transaction's own may be one that it uploaded.
 func (p *plan) reuse(from, to string, file *pb.File, ifVersion *uint64) error {
 	if !p.takesLost && p.blocks.KnownLost(file) {
-		err := p.blocks.ErrLost(file, "%q", from, p.previousCopiesAsked)
-		err.Paths = []*varvepb.PathVersion{{Path: from, Version: publicVersion(file)}}
-		return err
+		if err := p.refuseLost(from, file); err != nil {
+			return err
+		}
 	}
 	p.lastCopied = max(p.lastCopied, publicVersion(file))
 	if file.Birth == tree.Unborn {
@@ -459,3 +460,22 @@ func (p *plan) fitsOneRow() bool {
 
 // New paths are listed up to so many bytes. An import's history is then as cheap to write and to expire as its commits are few (journal 243).
 const maxListedPathBytes = 128 << 10
+
+// refuseLost is for a file in a lost pack. It is nil if the decision can wait until the stores are asked.
+func (p *plan) refuseLost(from string, file *pb.File) *errs.Error {
+	damaged := p.unconfirmed.GetCode() == errs.Damaged
+	foundDamaged := damaged && slices.ContainsFunc(p.unconfirmed.Paths, func(at *varvepb.PathVersion) bool { return at.Path == from })
+	var err *errs.Error
+	switch {
+	case foundDamaged || !p.blocks.MayBeSpared(file):
+		err = p.blocks.ErrLost(file, "%q", from, damaged)
+	case p.unconfirmed != nil:
+		return p.unconfirmed.CloneVT()
+	case p.blocks.AsksLater(p.lease):
+		return nil
+	default:
+		err = blocks.ErrStranded("%q", from)
+	}
+	err.Paths = []*varvepb.PathVersion{{Path: from, Version: publicVersion(file)}}
+	return err
+}

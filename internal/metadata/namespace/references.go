@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/tidewater-imaging/varve/internal/base/names"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/blocks"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/tree"
@@ -26,6 +27,9 @@ type referencePage struct {
 	from      string
 	fromBlock uint32
 	atStake   bool
+	// lost is the pack whose named blocks are to be listed, or nil. listed has the offsets of those that have been.
+	lost   *blockpb.PackId
+	listed map[uint32]bool
 }
 
 func (q query) listReferences(asked *pb.ListReferences) *pb.References {
@@ -48,6 +52,9 @@ func (q query) listReferences(asked *pb.ListReferences) *pb.References {
 func (q query) packsOfFiles(asked *pb.ListReferences) *pb.References {
 	page := &referencePage{
 		query: q, known: &q.scratch.blocks, References: &pb.References{}, from: asked.GetFrom(), fromBlock: asked.GetFromBlock(), atStake: asked.GetAtStake(),
+	}
+	if asked.GetPreviousCopiesOf() != nil && q.header.Level >= level.Three {
+		page.lost, page.listed = asked.PreviousCopiesOf, map[uint32]bool{}
 	}
 	base := tree.At(q.rows, q.header, q.header.Head)
 	if asked.GetTransaction() == "" {
@@ -196,9 +203,20 @@ func (p *referencePage) add(path string, file *pb.File) bool {
 		}
 		if row != nil {
 			p.addRange(row.Pack, row.Offset, row.Offset+row.Size)
+			p.addNamed(path, file.Blocks[i], row)
 		}
 	}
 	return false
+}
+
+// addNamed lists a block if it lies in the lost pack that was asked about.
+func (p *referencePage) addNamed(path string, b *blockpb.Block, row *pb.Block) {
+	if p.lost == nil || !blocks.SamePack(row.Pack, p.lost) || p.listed[row.Offset] {
+		return
+	}
+	p.listed[row.Offset] = true
+	p.Named = append(p.Named, &blockpb.Place{Block: &blockpb.Block{Sha256: bytes.Clone(b.Sha256), Size: row.Size}, Offset: row.Offset})
+	p.NamedPaths = append(p.NamedPaths, path)
 }
 
 // placeOf returns where the page has a pack, or -1.

@@ -49,13 +49,15 @@ type Packs struct {
 	stays     stays
 	readPace  pace
 	faults    faults
+	// triage admits one call of FirstDamaged, which takes up to a pack's size of memory.
+	triage chan struct{}
 }
 
 // New returns a Packs. Only Rewrite takes memory from the buffers; reads that rebuild use up to 64 MiB besides.
 func New(net *transport.Net, maps *cluster.Cache, buffers *block.Buffers) *Packs {
 	p := &Packs{
 		net: net, stores: store.NewClient(net), maps: maps, meta: route.NewClient(net, maps),
-		buffers: buffers, scratch: block.NewBuffers(scratchBytes),
+		buffers: buffers, scratch: block.NewBuffers(scratchBytes), triage: make(chan struct{}, 1),
 	}
 	p.faults = faults{report: p.Report, waiting: map[uint64][]block.ShardName{}, seen: map[block.ShardName]time.Time{}}
 	return p

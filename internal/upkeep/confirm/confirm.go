@@ -12,6 +12,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/blocks"
 	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/internal/storage/packs"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
@@ -257,14 +258,11 @@ func (w *walk) page(ctx context.Context, asked *pb.ListReferences) (*pb.Referenc
 		}
 		if len(lacking) == 0 || look == maxLooks {
 			if i := slices.IndexFunc(standings, unreadable); i >= 0 {
-				lost := standings[i].Lost()
-				if lost {
-					lost, err = w.lostForGood(ctx, asked, page.Packs[i])
-					if err != nil {
-						return nil, nil, err
-					}
+				if !standings[i].Lost() {
+					return page, errUnconfirmed(page.Paths[i], false), nil
 				}
-				return page, errUnconfirmed(page.Paths[i], lost), nil
+				unconfirmed, err := w.judgeLost(ctx, asked, page.Packs[i], page.Paths[i])
+				return page, unconfirmed, err
 			}
 			for i := range standings {
 				w.verification.Add(standings[i], page.Paths[i])
@@ -278,21 +276,32 @@ func (w *walk) page(ctx context.Context, asked *pb.ListReferences) (*pb.Referenc
 	}
 }
 
-// lostForGood is false of a lost pack if a previous copy may have its blocks, or if they have just moved on from one.
-func (w *walk) lostForGood(ctx context.Context, asked *pb.ListReferences, pack *blockpb.Pack) (bool, error) {
+// judgeLost refuses some references that name a lost pack, of which path is the first. They are not damaged if a previous copy may have
+// its blocks, if those have just moved on, or if the damage lies only in other files of the pack.
+func (w *walk) judgeLost(ctx context.Context, asked *pb.ListReferences, pack *blockpb.Pack, path string) (*errs.Error, error) {
 	asked = asked.CloneVT()
 	asked.PreviousCopiesOf = pack.Id
 	answer, _, err := w.Meta.Query(ctx, w.ns, &pb.Query{Op: &pb.Query_ListReferences{ListReferences: asked}})
 	if err != nil {
-		return false, err
+		return nil, err
 	}
 	page := answer.References
 	for _, s := range w.Packs.ConfirmReadable(ctx, w.ns.Id, page.PreviousCopies, FewBytes) {
 		if !s.Gone() {
-			return false, nil
+			return errUnconfirmed(path, false), nil
 		}
 	}
-	return slices.ContainsFunc(page.Packs, func(named *blockpb.Pack) bool { return keyOf(named) == keyOf(pack) }), nil
+	stillNamed := slices.ContainsFunc(page.Packs, func(named *blockpb.Pack) bool { return keyOf(named) == keyOf(pack) })
+	// A block that fills its pack has no neighbour to blame.
+	if len(page.Named) == 0 || page.Named[0].Block.Size == pack.Size {
+		return errUnconfirmed(path, stillNamed), nil
+	}
+	if i := w.Packs.FirstDamaged(ctx, w.ns.Id, pack, page.Named); i >= 0 {
+		return errUnconfirmed(page.NamedPaths[i], true), nil
+	}
+	stranded := blocks.ErrStranded("%q", path)
+	stranded.Paths = []*varvepb.PathVersion{{Path: path}}
+	return stranded, nil
 }
 
 func (w *walk) dropRead(page *pb.References) {

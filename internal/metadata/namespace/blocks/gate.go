@@ -98,7 +98,7 @@ func (s *Step) gateBlocks(commit *pb.Commit, holder uint64) *pb.Result {
 	}
 	for _, change := range commit.Changes {
 		if change.Reuse != pb.Reuse_REUSE_HINT {
-			if refused := s.gateReuse(change, holder != 0); refused != nil {
+			if refused := s.gateReuse(change, holder); refused != nil {
 				return refused
 			}
 			continue
@@ -198,19 +198,22 @@ func (s *Step) ExpectPacks(packs []*blockpb.Pack) {
 }
 
 // gateReuse is the gate for a put whose blocks another file has.
-func (s *Step) gateReuse(change *pb.Change, inTransaction bool) *pb.Result {
+func (s *Step) gateReuse(change *pb.Change, holder uint64) *pb.Result {
 	gone := func(b *blockpb.Block) bool { return s.known.Get(s.Rows, b.Sha256).GetSize() != b.Size }
 	degraded := func(b *blockpb.Block) bool {
 		return !s.stores.Whole(ReadPack(s.Rows, s.known.Get(s.Rows, b.Sha256).Pack).Pack)
 	}
+	file := &pb.File{Blocks: change.Blocks}
 	switch path := change.Change.Path; {
 	case slices.ContainsFunc(change.Blocks, gone):
 		err := errs.New(errs.Unavailable, "the source of %q is gone; nothing was applied", path)
 		err.SendBytes = true
 		return apply.Failed(err)
-	case s.KnownLost(&pb.File{Blocks: change.Blocks}):
-		return apply.Failed(s.ErrLost(&pb.File{Blocks: change.Blocks}, "the source of %q", path, false))
-	case change.Reuse == pb.Reuse_REUSE_STAGED && !inTransaction && slices.ContainsFunc(change.Blocks, degraded):
+	case s.KnownLost(file) && !s.MayBeSpared(file):
+		return apply.Failed(s.ErrLost(file, "the source of %q", path, false))
+	case s.KnownLost(file) && !s.AsksLater(holder):
+		return apply.Failed(ErrStranded("the source of %q", path))
+	case change.Reuse == pb.Reuse_REUSE_STAGED && holder == 0 && slices.ContainsFunc(change.Blocks, degraded):
 		// Only a transaction can wait for its packs to be mended, and this answer has the gateway make one.
 		return &pb.Result{TooLarge: true, Error: errs.New(errs.Unavailable, "%q has to be mended first; nothing was applied", path)}
 	}

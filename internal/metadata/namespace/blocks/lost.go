@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
@@ -76,6 +77,25 @@ func (s *Step) KnownLost(file *pb.File) (lost bool) {
 		})
 	}
 	return lost
+}
+
+// MayBeSpared reports whether a file that is KnownLost shares each of its lost packs with other bytes. Faults are recorded by the shard, so
+// the rows cannot say whose bytes have rotted. Only a reading can, and the log then calls the file damaged on that alone.
+func (s *Step) MayBeSpared(file *pb.File) bool {
+	return s.Header.Level >= level.Three && !slices.ContainsFunc(file.Blocks, func(b *blockpb.Block) bool {
+		row, pack := s.Locate(b.Sha256)
+		return row.Size == pack.Size && BeyondParity(pack, s.stores.lost)
+	})
+}
+
+// AsksLater reports whether a lease, which may be 0, is that of an implicit transaction. The stores are not asked about its copies until its commit.
+func (s *Step) AsksLater(lease uint64) bool {
+	return s.leases.Open[lease].GetTransaction().GetKind() == pb.Transaction_KIND_IMPLICIT
+}
+
+// ErrStranded refuses a file that may still read, though its pack is lost. Repair moves it to a new pack if it does.
+func ErrStranded(subject, path string) *errs.Error {
+	return errs.New(errs.Unavailable, subject+" has first to be moved away from damaged bytes that lie beside it; nothing was applied", path)
 }
 
 // ErrLost refuses a file that is KnownLost. It is not damaged if previous copies have all that it has lost, since the leader moves
