@@ -27,6 +27,8 @@ type seenFile struct {
 	local string
 	// lookalikes are the local paths of earlier files that a file system might take for this one's.
 	lookalikes []string
+	// number is its place among the files of a sync.
+	number int
 	// content is set once it has come in a batch.
 	content *client.Content
 }

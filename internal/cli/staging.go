@@ -33,7 +33,7 @@ const (
 // publishPlan makes one version of a plan's steps, or writes them into the address's transaction or branch.
 func (a *app) publishPlan(ctx context.Context, c *client.Client, to client.Address, p *plan, changeOf func(step) client.Change, f *commitFlags) (client.Outcome, error) {
 	if p.few() {
-		return a.publish(ctx, c, to, batch{converted(p.held, changeOf), p.bytes}, f)
+		return a.publish(ctx, c, to, batch{converted(converted(p.held, writtenStep.step), changeOf), p.bytes}, f)
 	}
 	ns, err := c.GetNamespace(ctx, to.Namespace)
 	if err != nil {

@@ -33,12 +33,11 @@ type syncer struct {
 	// lacks has the last word before a path is deleted.
 	lacks func(path string) (bool, error)
 
-	// fetched has the local paths that a sync downwards has counted.
-	fetched sync.Map
-
 	mu      sync.Mutex
 	changes plan
 	report  syncReport
+	// differences are kept only in a dry run.
+	differences differences
 }
 
 // syncReport is the result of a sync. If it wrote nothing, its version is the one that was compared.
@@ -51,7 +50,7 @@ type syncReport struct {
 	Unchanged int  `json:"unchanged"`
 	// Healed counts those of the modified files that were equal, but lost.
 	Healed int `json:"healed"`
-	// Differences are listed only in a dry run.
+	// Differences are listed only in a dry run. They come last, where printDryRunAsJSON adds them.
 	Differences []client.Difference `json:"differences,omitzero"`
 }
 
@@ -67,9 +66,7 @@ func (a *app) syncCommand() *cobra.Command {
 	var s syncer
 	command := a.writing("sync [--delete] [--dry-run] FROM TO", "Transfer what differs in a folder: up as one commit, or down", 2,
 		func(ctx context.Context, c *client.Client, args []string) error {
-			if s.dryRun {
-				s.report.Differences = []client.Difference{}
-			}
+			defer s.differences.close()
 			if strings.HasPrefix(args[0], client.Scheme) {
 				return a.syncDown(ctx, c, args[0], args[1], &s)
 			}
@@ -114,7 +111,7 @@ That holds in a branch or a transaction too, though there over 1,000 changes go 
 func (a *app) finishSync(ctx context.Context, c *client.Client, to client.Address, s *syncer) error {
 	r := &s.report
 	if s.dryRun {
-		return a.printDryRun(r)
+		return a.printDryRun(s)
 	}
 	earlier, err := s.askKey(ctx, c, to)
 	switch ifHead := s.options.IfHead; {
@@ -129,7 +126,7 @@ func (a *app) finishSync(ctx context.Context, c *client.Client, to client.Addres
 	case s.changes.count == 0:
 		return a.print(r, func(p page) { p.line("nothing differs in %s; nothing was written", count(r.Unchanged, "file")) })
 	}
-	slices.SortFunc(s.changes.held, func(x, y step) int { return strings.Compare(x.path, y.path) })
+	slices.SortFunc(s.changes.held, func(x, y writtenStep) int { return strings.Compare(x.Path, y.Path) })
 	r.Outcome, err = a.publishPlan(ctx, c, to, &s.changes, s.changeOf, &s.commitFlags)
 	if err != nil {
 		return err
@@ -138,14 +135,6 @@ func (a *app) finishSync(ctx context.Context, c *client.Client, to client.Addres
 		*r = syncReport{Outcome: r.Outcome}
 	}
 	return a.printOutcome(r, to.Namespace, r.Outcome, ": "+r.counts())
-}
-
-func (a *app) printDryRun(r *syncReport) error {
-	slices.SortFunc(r.Differences, func(x, y client.Difference) int { return strings.Compare(x.Path, y.Path) })
-	return a.print(r, func(p page) {
-		describeDifferences(p, r.Differences)
-		p.line("dry run: %s", r.counts())
-	})
 }
 
 func (s *syncer) compare(ctx context.Context, c *client.Client, dir string, to client.Address, bar *progress) error {
@@ -350,6 +339,6 @@ func (s *syncer) count(d client.Difference) {
 		return
 	}
 	if s.dryRun {
-		s.report.Differences = append(s.report.Differences, d)
+		s.differences.add(d)
 	}
 }

@@ -1,12 +1,14 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"io"
 	"io/fs"
 	"os"
@@ -34,7 +36,7 @@ func isAside(base string) bool {
 // unwanted is what a sync is to delete in its folder.
 type unwanted struct {
 	root  *os.Root
-	files []string
+	files spool[string]
 	// inTheWay are files, and folders with nothing to keep. aside has the names that the first of them have been given.
 	inTheWay, aside []string
 	// leftAside is what earlier runs have set aside.
@@ -43,29 +45,22 @@ type unwanted struct {
 	begun bool
 }
 
-// places knows the paths of a download, also as a file system that ignores case sees them.
-type places struct{ files, folders, likeFiles, likeFolders map[string]bool }
-
-func placesOf(files []*seenFile) places {
-	p := places{map[string]bool{}, map[string]bool{}, map[string]bool{}, map[string]bool{}}
-	for _, file := range files {
-		p.files[file.local], p.likeFiles[looksOf(file.local)] = true, true
-		for folder := path.Dir(file.local); !p.folders[folder]; folder = path.Dir(folder) {
-			p.folders[folder], p.likeFolders[looksOf(folder)] = true, true
-		}
-	}
-	return p
-}
-
 // findUnwanted follows no link, and leaves what is not selected, or not under a folder, which may be "".
-func (s *syncer) findUnwanted(ctx context.Context, root *os.Root, folder string, files []*seenFile) (*unwanted, error) {
-	u, wanted := &unwanted{root: root}, placesOf(files)
-	// blocking is the folder at a file's place that the walk is in, while it has shown nothing to keep. Its files follow the first `before`.
-	blocking, before := "", 0
+func (s *syncer) findUnwanted(ctx context.Context, root *os.Root, folder string, wanted *wanted) (*unwanted, error) {
+	u := &unwanted{root: root}
+	// blocking is the folder at a file's place that the walk is in, while it has shown nothing to keep. Its files are `blocked`.
+	var blocking string
+	var blocked []string
 	leave := func() {
 		if blocking != "" {
-			u.inTheWay, u.files, blocking = append(u.inTheWay, blocking), u.files[:before], ""
+			u.inTheWay, blocking, blocked = append(u.inTheWay, blocking), "", nil
 		}
+	}
+	keep := func() {
+		for _, name := range blocked {
+			u.files.add(name)
+		}
+		blocking, blocked = "", nil
 	}
 	err := walkFolder(root.Name(), "", func(within string, entry fs.DirEntry, err error) error {
 		if ctx.Err() != nil {
@@ -76,38 +71,41 @@ func (s *syncer) findUnwanted(ctx context.Context, root *os.Root, folder string,
 		if !strings.HasPrefix(within, blocking+"/") {
 			leave()
 		}
-		switch looks := looksOf(within); {
-		case isAside(entry.Name()) && !wanted.files[within] && !wanted.folders[within]:
+		switch {
+		case isAside(entry.Name()) && !wanted.files.has(within) && !wanted.folders.has(within):
 			if blocking == "" {
 				u.leftAside = append(u.leftAside, within)
 			}
 			return filepath.SkipDir
 		case entry.IsDir() && matchesAny(s.exclude, within):
-			blocking = ""
+			keep()
 			return filepath.SkipDir
 		case entry.IsDir():
-			if blocking == "" && wanted.likeFiles[looks] && !wanted.folders[within] {
-				blocking, before = within, len(u.files)
+			if blocking == "" && wanted.files.hasLike(within) && !wanted.folders.has(within) {
+				blocking = within
 			}
 		case isPartial(entry.Name()):
-		case wanted.files[within] || !s.takes(within) || !strings.HasPrefix(within, folder):
-			blocking = ""
+		case wanted.files.has(within) || !s.takes(within) || !strings.HasPrefix(within, folder):
+			keep()
 		default:
 			info, err := entry.Info()
 			if err != nil {
 				return err
 			}
 			s.count(client.Difference{Path: within, Kind: deleted, SizeBefore: info.Size()})
-			if blocking == "" && (wanted.likeFiles[looks] || wanted.likeFolders[looks]) {
+			switch {
+			case blocking != "":
+				blocked = append(blocked, within)
+			case wanted.files.hasLike(within) || wanted.folders.hasLike(within):
 				u.inTheWay = append(u.inTheWay, within)
-			} else {
-				u.files = append(u.files, within)
+			default:
+				u.files.add(within)
 			}
 		}
 		return nil
 	})
 	leave()
-	return u, err
+	return u, cmp.Or(err, u.files.finish())
 }
 
 func (u *unwanted) makeRoom() error {
@@ -122,19 +120,28 @@ func (u *unwanted) makeRoom() error {
 }
 
 // deleteUnlike is for a disk that is full. It deletes the files that cannot be a copy of a wanted one, and reports whether there were any.
-func (u *unwanted) deleteUnlike(wanted []*seenFile) bool {
-	firstSizes, firstHashes := map[int64][]int64{}, map[string]bool{}
-	for _, file := range wanted {
-		if blocks, size := file.stat.Blocks, file.stat.Size; len(blocks) > 0 {
-			if firstHashes[blocks[0].SHA256] = true; !slices.Contains(firstSizes[size], blocks[0].Size) {
+func (u *unwanted) deleteUnlike(wanted *wanted) bool {
+	// Of each hash it keeps a shorter one, by which a file may only be spared in error.
+	seed, firstSizes, firstHashes := maphash.MakeSeed(), map[int64][]int64{}, map[uint64]struct{}{}
+	for listed, err := range wanted.listed.all() {
+		if err != nil {
+			return false
+		}
+		if blocks, size := listed.File.Blocks, listed.File.Size; len(blocks) > 0 {
+			firstHashes[maphash.String(seed, blocks[0].SHA256)] = struct{}{}
+			if !slices.Contains(firstSizes[size], blocks[0].Size) {
 				firstSizes[size] = append(firstSizes[size], blocks[0].Size)
 			}
 		}
 	}
-	for _, name := range u.files {
+	for name, err := range u.files.all() {
+		if err != nil {
+			break
+		}
 		mayBeWanted := func(bytes int64) bool {
 			hash, err := u.hashStart(name, bytes)
-			return err != nil || firstHashes[hash]
+			_, found := firstHashes[maphash.String(seed, hash)]
+			return err != nil || found
 		}
 		info, err := u.root.Lstat(name)
 		if err == nil && info.Mode().IsRegular() && !slices.ContainsFunc(firstSizes[info.Size()], mayBeWanted) && u.root.Remove(name) == nil {
@@ -190,11 +197,7 @@ func removeEmptyFolders(root *os.Root, top string) {
 // delete takes a folder away with its last file.
 func (u *unwanted) delete(ctx context.Context) error {
 	var used usedFolders
-	for i, name := range slices.Concat(u.files, u.aside, u.leftAside) {
-		remove := u.root.RemoveAll
-		if i < len(u.files) {
-			remove = u.root.Remove
-		}
+	take := func(name string, remove func(string) error) error {
 		if ctx.Err() != nil {
 			return interrupted(ctx)
 		} else if err := remove(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -208,6 +211,20 @@ func (u *unwanted) delete(ctx context.Context) error {
 			name = folder
 		}
 		used.add(name)
+		return nil
+	}
+	for name, err := range u.files.all() {
+		if err == nil {
+			err = take(name, u.root.Remove)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	for _, name := range slices.Concat(u.aside, u.leftAside) {
+		if err := take(name, u.root.RemoveAll); err != nil {
+			return err
+		}
 	}
 	return used.sync(u.root)
 }

@@ -66,8 +66,13 @@ func TestAFullDiskLosesOnlyFilesThatAreNoCopyOfAWantedOne(t *testing.T) {
 	root, err := os.OpenRoot(folderOf(t, map[string]string{"draft": "scan", "old/as-long": "else", "old/longer": "scans"}))
 	must(t, err)
 	defer root.Close()
-	extra := &unwanted{root: root, files: []string{"draft", "old/as-long", "old/longer"}}
-	extra.deleteUnlike([]*seenFile{{stat: stat}})
+	extra := &unwanted{root: root}
+	for _, name := range []string{"draft", "old/as-long", "old/longer"} {
+		extra.files.add(name)
+	}
+	var final wanted
+	final.add(seenFile{stat: stat})
+	extra.deleteUnlike(&final)
 	wantContents(t, root.Name(), "draft=scan")
 	must(t, extra.delete(t.Context()))
 }

@@ -40,7 +40,7 @@ func (a *app) syncDown(ctx context.Context, c *client.Client, address, dir strin
 		return localError(err)
 	}
 	if s.dryRun {
-		return a.printDryRun(&s.report)
+		return a.printDryRun(s)
 	}
 	r := &s.report
 	r.Changed = r.Added+r.Modified+r.Deleted > 0
@@ -51,8 +51,12 @@ func (a *app) syncDown(ctx context.Context, c *client.Client, address, dir strin
 
 // pull reads the whole listing before it touches anything, so that a mistyped address deletes nothing.
 func (s *syncer) pull(ctx context.Context, f fetcher, from client.Address, dir string) error {
-	var wanted []*seenFile
-	t, err := listFolder(ctx, f.client, from, &s.selection, lookalikes{}, f.bar, func(file seenFile) { wanted = append(wanted, &file) })
+	wanted := new(wanted)
+	defer wanted.listed.close()
+	t, err := listFolder(ctx, f.client, from, &s.selection, nil, f.bar, wanted.add)
+	if err == nil {
+		err = wanted.finish()
+	}
 	if err == nil && s.delete && t.Files == 0 {
 		err = invalid("%s holds no files, so --delete would remove all that is in %s", from, dir)
 	}
@@ -77,6 +81,7 @@ func (s *syncer) pull(ctx context.Context, f fetcher, from client.Address, dir s
 		within = t.Folder[len(from.Path):]
 	}
 	extra, err := s.findUnwanted(ctx, f.root, within, wanted)
+	defer extra.files.close()
 	if err != nil {
 		return err
 	} else if s.dryRun {
@@ -94,25 +99,29 @@ func (s *syncer) pull(ctx context.Context, f fetcher, from client.Address, dir s
 	return extra.delete(ctx)
 }
 
-func (s *syncer) fetchAll(ctx context.Context, f fetcher, wanted []*seenFile, t tally) error {
+func (s *syncer) fetchAll(ctx context.Context, f fetcher, wanted *wanted, t tally) error {
 	var lost casualties
 	var used usedFolders
 	done := func(file seenFile, d client.Difference, err error) error {
 		if err == nil {
-			if _, again := s.fetched.LoadOrStore(file.local, nil); !again {
+			if !wanted.done[file.number] {
 				s.count(d)
 			}
+			wanted.done[file.number] = true
 			used.add(file.local)
 		}
 		return lost.absorb(file.Address, err)
 	}
 	fetch := func(ctx context.Context, files []seenFile) error { return f.downloadBatch(ctx, files, done) }
 	err := visitBatches(ctx, fetch, func(ctx context.Context, add func(seenFile)) error {
-		for _, file := range wanted {
+		for file, err := range wanted.all() {
+			if err != nil {
+				return err
+			}
 			if ctx.Err() != nil {
 				return interrupted(ctx)
 			}
-			add(*file)
+			add(file)
 		}
 		return nil
 	})
