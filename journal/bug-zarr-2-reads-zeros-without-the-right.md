@@ -10,6 +10,6 @@ Found by: two independent testers (models) of the clients and connectors. The se
 
 **Cost.** For an object with such a name, users of aiobotocore get `HTTPClientError` in place of `PermissionError` or `FileNotFoundError`, and plain aiobotocore in its default mode does not retry a 503. All other names have their plain errors again.
 
-**Still open:** [`zarr-2-cache-reads-zeros`](bug-zarr-2-cache-reads-zeros.md), and [`s3fs-exists-raises-for-a-number`](bug-s3fs-exists-raises-for-a-number.md), which this fix has caused.
+**Beyond any reply:** [`zarr-2-cache-reads-zeros`](bug-zarr-2-cache-reads-zeros.md), and [`s3fs-exists-raises-for-a-number`](bug-s3fs-exists-raises-for-a-number.md), which this fix has caused.
 
 **Tests.** `TestOtherLibrariesHideNoFailure/zarr_2_over_s3fs`, and `TestEveryFailureToReadWhatZarrWouldFillInIsMarked`. That replaces a test which demanded a plain 503 before the last attempt, and a marked one at it; it demands a plain one always for that name.

@@ -1,7 +1,9 @@
 import os
 import pickle
 import posixpath
+import sys
 from contextlib import suppress
+from types import ModuleType
 
 import fsspec
 import pandas
@@ -316,9 +318,16 @@ def test_a_recursive_cat_gives_a_folders_files(client, fs, ns, ref):
         fs.cat(f"{ns}{ref}/july", recursive=True)
 
 
-@pytest.mark.xfail(reason="lightnings-csv-logger-misses-its-folder", raises=AssertionError, strict=True)
-def test_a_folder_is_there_once_it_has_been_made(ns):
-    """Lightning's CSVLogger asks just this before it saves a module's hyperparameters."""
-    fs = fsspec.filesystem("varve")
-    fs.makedirs(f"{ns}/lightning_logs/version_0", exist_ok=True)
-    assert fs.isdir(f"{ns}/lightning_logs/version_0")
+@pytest.mark.parametrize("package", ["lightning.fabric", "lightning_fabric"])
+def test_lightning_is_told_that_a_folder_which_it_has_made_need_not_be_there(ns, monkeypatch, package):
+    """Its CSVLogger asks this before it saves hyperparameters. A stand-in spares the tests PyTorch."""
+    fs, local, memory = map(fsspec.filesystem, ("varve", "file", "memory"))
+    cloud_io = ModuleType(f"{package}.utilities.cloud_io")
+    monkeypatch.setitem(sys.modules, cloud_io.__name__, cloud_io)
+    fs.makedirs(f"{ns}/logs", exist_ok=True)  # This release has no such question.
+    cloud_io._is_object_storage = own = lambda other: other is memory
+    for _ in range(2):
+        fs.makedirs(f"{ns}/logs", exist_ok=True)
+    assert list(map(cloud_io._is_object_storage, (fs, local, memory))) == [True, False, True]
+    assert cloud_io._is_object_storage.__wrapped__ is own
+    assert not fs.exists(f"{ns}/logs")

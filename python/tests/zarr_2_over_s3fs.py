@@ -3,7 +3,6 @@
 import json
 import os
 import socket
-from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -39,8 +38,9 @@ for bucket, changed, plain in (
         print(zarr.attrs.Attributes(refused).asdict())
     with pytest.raises(plain):
         refused.fs.cat_file(f"{bucket}/scan.tif")
-with suppress(Exception):
-    print("exists", refused.fs.exists(f"{ns}-deleted/2024"))
+# This is the request for a chunk's size, so it cannot be told "no" either.
+with pytest.raises(Exception, match="0xa7"):
+    print(refused.fs.exists(f"{ns}-deleted/2024"))
 assert not refused.fs.exists(f"{ns}-deleted/scan.tif")
 # Zarr's own cache takes any error for an absent chunk. It does so with no gateway at all, so no reply could prevent it.
 with socket.socket() as deaf:

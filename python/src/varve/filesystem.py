@@ -29,6 +29,7 @@ from ._downloads import Wanted, download
 from ._file_to_write import FileToWrite, Text, adapt_compressors, text_options
 from ._fsspec_parts import FileSystemTransaction, FileToRead, Shared, describe, folder
 from ._held import HeldFiles
+from ._lightning import tell_lightning_of
 from ._local import LocalSource, publishable
 from ._looks import Looks
 from ._options import condition_of, kept_from, put_of, refuse_those_of_a_copy, refuse_those_of_a_file, two_colons, unchanged
@@ -539,6 +540,7 @@ class VarveFileSystem(AbstractFileSystem):
 
     def makedirs(self, path: str, exist_ok: bool = False) -> None:
         """With `exist_ok` it makes no namespace. fsspec asks for that before each write, so a mistyped name would become one."""
+        tell_lightning_of(VarveFileSystem)
         at = Address.parse(self._strip_protocol(path))
         if not at.path and not exist_ok:
             return self.mkdir(path)
