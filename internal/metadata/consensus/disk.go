@@ -94,10 +94,15 @@ func (h *Host) openTables() (paired bool, err error) {
 	return false, fmt.Errorf("%w: %w", tables.ErrDamaged, errs.New(errs.Damaged, "%s has a Raft log, but its tables have lost their rows", c.Dir))
 }
 
+// segmentBytes has a floor since a segment costs at least six syncs. With smaller ones a slow disk could not take even a few KB a second.
+func segmentBytes(maxLogBytes int64) int64 {
+	return min(max(maxLogBytes/segmentsPerLog, 16<<10), 64<<20)
+}
+
 func (h *Host) openLog(paired bool) (err error) {
 	c := h.config
 	config := raftlog.Config{
-		FS: c.FS, Dir: c.FS.PathJoin(c.Dir, logFolder), SegmentBytes: min(c.MaxLogBytes/segmentsPerLog, 64<<20), Log: c.Log, Failed: h.fail,
+		FS: c.FS, Dir: c.FS.PathJoin(c.Dir, logFolder), SegmentBytes: segmentBytes(c.MaxLogBytes), Log: c.Log, Failed: h.fail,
 		Served: func() { signal(h.inbox.wake) }, RoomTimeout: roomTimeout,
 	}
 	if paired {

@@ -103,7 +103,7 @@ func (h *Host) reclaimDownTo(keepBytes, carryBytes int64) (total raftlog.Carried
 	if err := h.db.Flush(h.ctx); err != nil {
 		return total, err
 	}
-	for retired := 0; oldest < newest && excess > 0; oldest, retired = oldest+1, retired+1 {
+	for first := oldest; oldest < newest && excess > 0; oldest, _ = h.log.Span() {
 		for _, r := range replicas {
 			mark := marks[r.group]
 			mark.Wanted = r.wanted.Load()
@@ -114,15 +114,18 @@ func (h *Host) reclaimDownTo(keepBytes, carryBytes int64) (total raftlog.Carried
 			return total, nil
 		}
 		began := time.Now()
-		carried, freed, err := h.log.Retire(marks, carryBytes-total.Wanted-total.Needed)
+		carried, freed, err := h.log.RetireWhile(marks, carryBytes-total.Wanted-total.Needed, func(freed int64) bool {
+			next, _ := h.log.Span()
+			return next < newest && freed < excess && !h.keepsOldest(marks, keepBytes+freed)
+		})
 		if err != nil {
 			return total, err
 		}
 		total.Needed += carried.Needed
 		total.Wanted += carried.Wanted
 		excess -= freed
-		// Each takes the log's writer for three syncs. Hundreds in a row, of a log that was kept, must leave it to the commits in between.
-		if retired >= segmentsPerLog && h.KeptLogBytes() > 0 && !h.DiskFull() {
+		// Hundreds in a row, of a log that was kept, must leave the disk to the commits in between.
+		if oldest-first >= segmentsPerLog && h.KeptLogBytes() > 0 && !h.DiskFull() {
 			sleep(h.ctx, min(time.Since(began), h.config.Tick))
 		}
 	}

@@ -53,7 +53,8 @@ type Config struct {
 // Log is the shared log. Its methods are safe for concurrent use.
 type Log struct {
 	config Config
-	dir    vfs.File
+	// The writer and recycle each have a handle, since a failed sync is reported only once to each.
+	dir, recycleDir vfs.File
 
 	// Only the writing goroutine changes these, so it reads them without the lock.
 	mu          sync.RWMutex
@@ -73,6 +74,9 @@ type Log struct {
 	spares      spares
 	discards    discards
 	tail        tail
+
+	// retiring has one slot, which is held until the files of retired segments are gone, since those must go in order.
+	retiring chan struct{}
 
 	closing chan struct{}
 	hasty   atomic.Bool // no write waits for room
@@ -100,6 +104,7 @@ type request struct {
 // Open reads the log, or creates it.
 func Open(config Config) (*Log, error) {
 	l := &Log{config: config, groups: map[uint64]*group{}, wake: make(chan struct{}, 1), closing: make(chan struct{})}
+	l.retiring = make(chan struct{}, 1)
 	l.discards.groups = map[uint64]bool{}
 	l.spares.ready = make(chan struct{}, 1)
 	l.spares.wanted = make(chan struct{}, 1)
@@ -121,6 +126,8 @@ func (l *Log) Close() error {
 	close(l.closing)
 	l.spares.urgent.Store(true)
 	l.running.Wait()
+	l.retiring <- struct{}{}
+	defer func() { <-l.retiring }()
 	return l.closeFiles()
 }
 
@@ -135,8 +142,10 @@ func (l *Log) closeFiles() error {
 		err = errors.Join(err, s.file.Close())
 	}
 	l.segments = nil
-	if l.dir != nil {
-		err = errors.Join(err, l.dir.Close())
+	for _, dir := range []vfs.File{l.dir, l.recycleDir} {
+		if dir != nil {
+			err = errors.Join(err, dir.Close())
+		}
 	}
 	return err
 }

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"math"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -268,6 +269,25 @@ func TestRetireTruncatesWhatItMayAndCarriesTheRest(t *testing.T) {
 	wantTerms(t, l, unflushed, 3, 1, 1)
 }
 
+func TestARunOfSegmentsHoldsUpTheAppendsForTwoSyncs(t *testing.T) {
+	fs := disktest.New()
+	l := open(t, fs, 1)
+	var last uint64
+	for l.Bytes() < (longestRun+2)*segmentBytes {
+		last++
+		must(t, add(l, 1, last, last, 1, 5000))
+	}
+	for l.spares.count() == 0 {
+		runtime.Gosched()
+	}
+	before := l.Syncs()
+	_, freed, err := l.RetireWhile(map[uint64]Mark{1: {Replica: 7, Flushed: last}}, 0, func(int64) bool { return true })
+	must(t, err)
+	if syncs := l.Syncs() - before; syncs != 2 || freed != longestRun*segmentBytes {
+		t.Errorf("the writer took %d syncs to free %d segments", syncs, freed/segmentBytes)
+	}
+}
+
 // history is what a writer has been told is durable.
 type history struct {
 	mu            sync.Mutex
@@ -301,8 +321,8 @@ func TestPowerLossAtAnyStepLosesNothingDurable(t *testing.T) {
 		h.wanted[group] = last - min(last, map[bool]uint64{true: 20}[group == 0])
 		h.mu.Unlock()
 		marks[group] = Mark{Replica: 7, Flushed: h.wanted[group]}
-		if l.Bytes() > 3*segmentBytes {
-			_, _, err := l.Retire(marks, 0)
+		if l.Bytes() > 5*segmentBytes {
+			_, _, err := l.RetireWhile(marks, 0, func(freedBytes int64) bool { return freedBytes < 3*segmentBytes })
 			must(t, err)
 		}
 	}

@@ -82,6 +82,10 @@ func (l *Log) openDir() (numbers []uint64, err error) {
 	if l.dir, err = fs.OpenDir(dir); err != nil {
 		return nil, err
 	}
+	l.recycleDir, err = fs.OpenDir(dir)
+	if err != nil {
+		return nil, err
+	}
 	names, err := fs.List(dir)
 	if err != nil {
 		return nil, err

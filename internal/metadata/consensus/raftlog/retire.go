@@ -6,6 +6,9 @@ import (
 	"slices"
 )
 
+// longestRun bounds the segments that leave in one turn of the writer. It is a usual round of the reclaimer.
+const longestRun = 8
+
 // Mark says how far one replica's log may be truncated.
 type Mark struct {
 	Replica uint64
@@ -73,35 +76,71 @@ func (l *Log) EndOversized() error {
 // to leave it, as far as the marks allow. What must stay is copied forward, so no group pins a file.
 // Entries that only followers want are copied if they fit in wantedBytes.
 func (l *Log) Retire(marks map[uint64]Mark, wantedBytes int64) (carried Carried, freedBytes int64, err error) {
+	return l.RetireWhile(marks, wantedBytes, func(int64) bool { return false })
+}
+
+// RetireWhile is Retire for a run of segments, which hold up the appends for two syncs in all. If each took its own, a slow disk would do
+// little else. After each it asks whether another should go too, on the writing goroutine. It may stop sooner than it is told to.
+func (l *Log) RetireWhile(marks map[uint64]Mark, wantedBytes int64, another func(freedBytes int64) bool) (carried Carried, freedBytes int64, err error) {
+	l.retiring <- struct{}{}
+	defer func() { <-l.retiring }()
+	var left []*segment
+	var damagedThrough uint64
 	err = l.await(request{alone: func() error {
-		if len(l.segments) == 1 {
-			return nil
-		}
-		oldest, frame := l.segments[0], l.newFrame()
-		for _, id := range slices.Sorted(maps.Keys(l.groups)) {
-			var err error
-			if frame, err = l.evacuate(frame, id, marks[id], wantedBytes, &carried); err != nil {
+		for goOn := true; goOn && len(l.segments) > 1; {
+			oldest := l.segments[0]
+			if err := l.leaveOldest(marks, wantedBytes-carried.Needed, &carried); err != nil {
 				return err
 			}
+			left, freedBytes = append(left, oldest), freedBytes+oldest.bytes
+			// With no spare the disk may be full, and what the next one carries could then wait for the room of these for good.
+			goOn = len(left) < longestRun && l.spares.count() > 0 && another(freedBytes)
 		}
-		if err := l.store(frame, true, nil); err != nil {
-			return err
+		if len(left) == 0 {
+			return nil
 		}
-		// The floor rises only now: a rotation within store must not declare the segment unneeded.
-		l.tail.floor = oldest.number + 1
-		if err := l.store(l.newFrame(), true, nil); err != nil {
-			return err
-		}
-		l.mu.Lock()
-		l.segments = l.segments[1:]
-		for _, g := range l.groups {
-			g.leave(oldest.number)
-		}
-		l.mu.Unlock()
-		freedBytes = oldest.bytes
-		return l.recycle(oldest)
+		damagedThrough = l.tail.damagedThrough
+		return l.raiseFloor()
 	}})
+	for _, s := range left {
+		if err == nil {
+			err = l.unlessFailed(func() error { return l.recycle(s, s.number > damagedThrough) })
+		} else {
+			_ = s.file.Close() // The log has failed.
+		}
+	}
 	return carried, freedBytes, err
+}
+
+// leaveOldest takes the oldest segment out of use. Its file is needed until raiseFloor has returned.
+func (l *Log) leaveOldest(marks map[uint64]Mark, wantedBytes int64, carried *Carried) error {
+	oldest, frame := l.segments[0], l.newFrame()
+	for _, id := range slices.Sorted(maps.Keys(l.groups)) {
+		var err error
+		frame, err = l.evacuate(frame, id, marks[id], wantedBytes, carried)
+		if err != nil {
+			return err
+		}
+	}
+	if err := l.store(frame, false, nil); err != nil {
+		return err
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.segments = l.segments[1:]
+	for _, g := range l.groups {
+		g.leave(oldest.number)
+	}
+	return nil
+}
+
+// raiseFloor declares the segments unneeded that are out of use. No frame may say that before all that was carried out of them is durable.
+func (l *Log) raiseFloor() error {
+	if err := l.sync(); err != nil {
+		return err
+	}
+	l.tail.floor = l.segments[0].number
+	return l.store(l.newFrame(), true, nil)
 }
 
 // evacuate appends the records that let one group do without the oldest segment.

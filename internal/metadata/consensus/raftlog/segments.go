@@ -251,24 +251,23 @@ func (l *Log) awaitWordOfSpare() {
 	}
 }
 
-// recycle takes a segment that is no longer needed out of the log, and keeps its file if that is of use.
-func (l *Log) recycle(s *segment) error {
+// recycle takes the oldest file out of the log, and keeps it if it is of use. Appends go on meanwhile.
+func (l *Log) recycle(s *segment, sound bool) error {
 	fs, spare := l.config.FS, l.newSparePath()
 	if err := s.file.Close(); err != nil {
 		return err
 	}
-	keep := s.number > l.tail.damagedThrough && s.bytes == l.config.SegmentBytes && l.spares.count() < maxSpares &&
+	keep := sound && s.bytes == l.config.SegmentBytes && l.spares.count() < maxSpares &&
 		fs.Rename(l.segmentPath(s.number), spare) == nil
 	if !keep {
 		if err := fs.Remove(l.segmentPath(s.number)); err != nil && !errors.Is(err, os.ErrNotExist) {
 			return err
 		}
 	}
-	// Were the old name to come back after a crash, it must not find new contents.
-	if err := l.dir.Sync(); err != nil {
+	// Were the old name to come back after a crash, it must not find new contents, nor a gap after it.
+	if err := l.recycleDir.Sync(); err != nil {
 		return err
 	}
-	l.syncs.Add(1)
 	l.bytes.Add(-s.bytes)
 	if keep {
 		l.spares.add(spare)
