@@ -17,8 +17,13 @@ the same. A field in the error would be sturdier, and is for the next level.
 **Conflicts.** A diff told a folder's key whether the whole branch has over 10,000 conflicts, and others' could crowd its own out of the list. The gateway now leaves out other folders' before it
 counts (`TestOtherFoldersConflictsNeitherShowToAFoldersKeyNorCrowdOutItsOwn`). It still goes through the whole branch, and says "more" if that takes over 5 s.
 
-**What is left.** A folder's key can try a name, and learn whether it is a snapshot's or a branch's (`TestAFoldersKeyCannotTellWhichNamesAreInUse`, which is expected to fail). It opens its folder in all of
-those, so only a narrower grant could hide them. And [a key inherits by its name](bug-key-inherits-by-its-name.md).
+**Names.** A folder's key could try a name, and learn that another folder's snapshot has it, or had. Each method words its answer to an unused name differently,
+so `Caller.CheckRef` now answers both before the method runs. That costs such a key one query for each name at each gateway. The test is
+`TestAFoldersKeyCannotTellAnotherFoldersSnapshotFromAnUnusedName`.
+
+It replaces a test that also wanted the names of branches and whole snapshots hidden. That cannot hold beside the grant, which opens the folder in each of those: the
+key would have to be told that a snapshot is absent, or be given files for a name that is. To grant each name by itself would keep a folder's writer out of the branches
+that a protected namespace makes it use. So those names are within the limit, and the manual says so.
 
 **Test.** `TestNoErrorOrLabelTellsALimitedKeyOfAnotherFolder`. The second and third rows were found by reading, and `TestAFoldersWriterIsNotToldWhatStoppedOthers` gives their texts to the screen.
 A large change is tried before it is carried out, so it ends its transaction only in a race, which no run has shown.

@@ -258,6 +258,7 @@ func (n *node) live(ctx context.Context, front *front) error {
 			Spool: &upload.Spool{FS: owingFS{n.FS, n}, Path: n.FS.PathJoin(n.Dir, spoolFile), ReserveBytes: n.ReserveBytes},
 		})
 		n.onClose(func() error { door.Close(); return nil })
+		running.guard.ReadThrough(door.Reads)
 		running.gateway, monitor.Serving = door, door.Serving
 		running.api, running.s3 = api.New(door, fleet, running.salvage, running.guard, n.Log), s3.New(door, running.guard, running.member, n.hosts(), n.Log)
 		running.console = console.New(running.api, running.guard)

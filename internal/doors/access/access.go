@@ -6,6 +6,8 @@ package access
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/binary"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -62,6 +64,7 @@ type Guard struct {
 	news     news
 	gateways Gateways
 	clocks   Clocks
+	names    knownNames
 	sighted  atomic.Pointer[sighting]
 	// secrets has those of the map's keys that have been used, by Proof.
 	secrets sync.Map
@@ -201,6 +204,15 @@ func (c Caller) Context(ctx context.Context) context.Context {
 
 // Administers implements admit.Rights.
 func (c Caller) Administers(namespace string) bool { return c.Has(Admin, namespace) }
+
+// Mark implements admit.Rights. A key's name can be given again, but its access key cannot.
+func (c Caller) Mark(namespace string) uint64 {
+	if len(c.Parts(namespace)) == 0 {
+		return 0
+	}
+	sum := sha256.Sum256([]byte(c.accessKey))
+	return binary.BigEndian.Uint64(sum[:]) | 1
+}
 
 // While returns the context for an order that the root must be asked about. It is obeyed only if `allowed` still passes then.
 func While(ctx context.Context, allowed func() error) context.Context {

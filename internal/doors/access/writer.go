@@ -51,6 +51,12 @@ func (w Writer) MayChange(ctx context.Context, transaction string, change *varve
 	if err := w.caller.Decide(ctx, Need{Right: Write, Namespace: w.namespace, Path: change.GetPath()}); err != nil {
 		return err
 	}
+	if err := w.caller.CheckRef(ctx, w.namespace, change.GetRestore().GetFromRef()); err != nil {
+		return err
+	}
+	if err := w.caller.CheckRef(ctx, w.namespace, change.GetCopy().GetFromRef()); err != nil {
+		return err
+	}
 	switch from := change.GetCopy(); {
 	case from == nil:
 		return nil

@@ -144,6 +144,9 @@ func methodFor[Req, Resp any, In message[Req], Out message[Resp]](maxBytes int64
 		if err := caller.AwaitTurn(ctx, namespace); err != nil {
 			return err
 		}
+		if err := checkRefs(ctx, caller, namespace, request); err != nil {
+			return err
+		}
 		response, err := serve(access.While(ctx, permit), caller, request)
 		if err != nil {
 			return caller.Screen(namespace, err)

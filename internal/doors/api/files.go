@@ -46,6 +46,9 @@ func (d *door) getFile(w http.ResponseWriter, r *http.Request, caller access.Cal
 	if _, _, err := readQuery(r); err != nil {
 		return err
 	}
+	if err := caller.CheckRef(r.Context(), namespace, ref); err != nil {
+		return err
+	}
 	download, partial, err := d.openFile(r, allowed, read.Address{Namespace: namespace, Ref: ref, Path: path})
 	if err != nil {
 		return caller.Screen(namespace, err)

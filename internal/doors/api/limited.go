@@ -154,13 +154,14 @@ func (d *door) readLog(ctx context.Context, c access.Caller, r *varvepb.LogReque
 	if err != nil || c.Sees(r.Namespace) {
 		return page, err
 	}
-	return &varvepb.LogResponse{Entries: entriesFor(c, page.GetEntries()), Next: page.GetNext()}, nil
+	return &varvepb.LogResponse{Entries: entriesFor(c, r.Namespace, page.GetEntries()), Next: page.GetNext()}, nil
 }
 
 // entriesFor is for a folder's key. Another's commit may have changed other folders too, and its message and count may tell of those.
-func entriesFor(c access.Caller, entries []*varvepb.LogEntry) (shown []*varvepb.LogEntry) {
+func entriesFor(c access.Caller, namespace string, entries []*varvepb.LogEntry) (shown []*varvepb.LogEntry) {
+	own := c.Mark(namespace)
 	for _, e := range entries {
-		if e.Committer != c.Name() {
+		if own == 0 || e.CommitterMark != own {
 			e = &varvepb.LogEntry{Version: e.Version, UnixMs: e.UnixMs, Action: e.Action, Expired: e.Expired, Committer: e.Committer, Thinned: e.Thinned, KeptIn: e.KeptIn}
 		}
 		shown = append(shown, e)
@@ -307,3 +308,23 @@ func (d *door) listNamespaces(ctx context.Context, c access.Caller, r *varvepb.L
 }
 
 func keyHolder[In any](_ context.Context, c access.Caller, _ In) error { return c.HasKey() }
+
+// checkRefs holds each snapshot or branch that a request names against a folder's key. Those in a commit's changes are the writer's to check.
+func checkRefs(ctx context.Context, c access.Caller, namespace string, request any) error {
+	var refs [3]string
+	if r, has := request.(interface{ GetRef() string }); has {
+		refs[0] = r.GetRef()
+	}
+	if r, has := request.(ofTransaction); has {
+		refs[0] = r.GetTransaction()
+	}
+	if r, has := request.(*varvepb.DiffRequest); has {
+		refs[1], refs[2] = r.FromRef, r.ToRef
+	}
+	for _, ref := range refs {
+		if err := c.CheckRef(ctx, namespace, ref); err != nil {
+			return err
+		}
+	}
+	return nil
+}

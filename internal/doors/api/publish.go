@@ -78,6 +78,9 @@ func (d *door) begin(w http.ResponseWriter, r *http.Request, caller access.Calle
 		return write{}, err
 	}
 	writer, err := caller.BeginWrite(r.Context(), namespace)
+	if err == nil {
+		err = caller.CheckRef(r.Context(), namespace, ref)
+	}
 	if err != nil {
 		return write{}, err
 	}

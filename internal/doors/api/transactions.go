@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -19,14 +20,16 @@ func partWriter[In inNamespace](ctx context.Context, c access.Caller, r In) erro
 	return err
 }
 
-// signature ends the author of a transaction that a folder's writer has begun.
-func signature(c access.Caller) string { return " (key " + c.Name() + ")" }
+// signature ends the author of a transaction that a folder's writer has begun. The mark keeps it from a later key of that name.
+func signature(c access.Caller, namespace string) string {
+	return fmt.Sprintf(" (key %s, %016x)", c.Name(), c.Mark(namespace))
+}
 
-func isOwn(c access.Caller, t *varvepb.Transaction) bool {
+func isOwn(c access.Caller, namespace string, t *varvepb.Transaction) bool {
 	if t.State == "read-only" {
 		return t.Author == c.Name()
 	}
-	return names.IsTransaction(t.Ref) && strings.HasSuffix(t.Author, signature(c))
+	return names.IsTransaction(t.Ref) && strings.HasSuffix(t.Author, signature(c, namespace))
 }
 
 // holdsOnly leaves out those to whom a namespace is merely public, who must not be able to use up its transactions.
@@ -58,7 +61,7 @@ func (d *door) beginTransaction(ctx context.Context, c access.Caller, r *varvepb
 	}
 	w := c.WriterIn(r.Namespace)
 	if w.Limited() {
-		r.Author, r.IdempotencyKey = strings.TrimSpace(r.Author)+signature(c), w.IdempotencyKey(r.IdempotencyKey)
+		r.Author, r.IdempotencyKey = strings.TrimSpace(r.Author)+signature(c, r.Namespace), w.IdempotencyKey(r.IdempotencyKey)
 	}
 	outcome, err := d.gateway.Commits.BeginTransaction(ctx, r)
 	return outcome, w.Screen(err)
@@ -88,7 +91,7 @@ func ender[In ofTransaction](d *door) rule[In] {
 		switch {
 		case err != nil:
 			return err
-		case t != nil && !isOwn(c, t):
+		case t != nil && !isOwn(c, r.GetNamespace(), t):
 			return writer(ctx, c, r)
 		case t.GetState() == "read-only":
 			return someFolderReader(ctx, c, r)
@@ -121,7 +124,7 @@ func (d *door) renewer(ctx context.Context, c access.Caller, r *varvepb.Transact
 
 func (d *door) renewTransaction(ctx context.Context, c access.Caller, r *varvepb.TransactionRequest) (*varvepb.Transaction, error) {
 	t, err := d.gateway.Commits.RenewTransaction(ctx, r)
-	if err != nil || c.Has(access.Write, r.Namespace) || isOwn(c, t) {
+	if err != nil || c.Has(access.Write, r.Namespace) || isOwn(c, r.Namespace, t) {
 		return t, err
 	}
 	return &varvepb.Transaction{Ref: t.Ref, Base: t.Base, State: t.State, TtlMs: t.TtlMs, BranchId: t.BranchId}, nil
@@ -140,7 +143,7 @@ func (d *door) listTransactions(ctx context.Context, c access.Caller, r *varvepb
 	if err != nil || r.Branches || c.Has(access.Write, r.Namespace) {
 		return page, err
 	}
-	others := func(t *varvepb.Transaction) bool { return !isOwn(c, t) }
+	others := func(t *varvepb.Transaction) bool { return !isOwn(c, r.Namespace, t) }
 	return &varvepb.ListTransactionsResponse{Transactions: slices.DeleteFunc(slices.Clone(page.Transactions), others), Next: page.Next}, nil
 }
 

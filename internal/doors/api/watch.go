@@ -23,7 +23,7 @@ func (d *door) watch(ctx context.Context, c access.Caller, r *varvepb.WatchReque
 	}
 	shown := &varvepb.WatchResponse{Reached: page.Reached}
 	for _, version := range page.Versions {
-		inView := &varvepb.WatchedVersion{Entry: entriesFor(c, []*varvepb.LogEntry{version.Entry})[0]}
+		inView := &varvepb.WatchedVersion{Entry: entriesFor(c, r.Namespace, []*varvepb.LogEntry{version.Entry})[0]}
 		if loss := version.Recovery; loss != nil {
 			inView.Recovery = &varvepb.Recovery{LastVersion: loss.LastVersion, ResumedVersion: loss.ResumedVersion}
 		}

@@ -61,6 +61,9 @@ func (r *request) findSource(detail pb.Detail) (*source, error) {
 	if err := route.Permitted(r.ctx); err != nil {
 		return nil, err
 	}
+	if err := r.caller.CheckRef(r.ctx, s.namespace, s.ref); err != nil {
+		return nil, s.explainAbsence(err)
+	}
 	if s.Download, err = r.openVersion(r.gateway.Reads.Peek, s.address(detail), versionID); err != nil {
 		return nil, s.explainAbsence(r.caller.Screen(s.namespace, err))
 	}

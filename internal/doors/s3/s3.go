@@ -188,6 +188,9 @@ func (r *request) authorize(op *operation) error {
 	if err := allowed(); err != nil {
 		return err
 	}
+	if err := r.caller.CheckRef(ctx, r.namespace, r.ref); err != nil {
+		return err
+	}
 	if err := r.caller.AwaitTurn(ctx, r.namespace); err != nil || op.right == access.Read {
 		return err
 	}

@@ -32,6 +32,7 @@ func WithCaller(ctx context.Context, name string) context.Context {
 // Rights are a door's knowledge of its caller.
 type Rights interface {
 	Administers(namespace string) bool
+	Mark(namespace string) uint64
 }
 
 // WithKey is WithCaller for a door, which can also say what the caller's access key may do.
@@ -52,6 +53,15 @@ func WithKey[R any, Pointer interface {
 func Administers(ctx context.Context, namespace string) bool {
 	c, given := ctx.Value(callerKey{}).(*caller)
 	return given && c.rights != nil && c.rights.Administers(namespace)
+}
+
+// MarkOf tells a key that is limited to parts of a namespace from any other that has had its name. It is 0 for any other caller.
+func MarkOf(ctx context.Context, namespace string) uint64 {
+	c, given := ctx.Value(callerKey{}).(*caller)
+	if !given || c.rights == nil {
+		return 0
+	}
+	return c.rights.Mark(namespace)
 }
 
 // CallerOf returns that name. It is empty in a cluster that has no keys.

@@ -309,6 +309,7 @@ func (p *Publish) commit(options *varvepb.CommitOptions, w *admit.Write) (*varve
 	}
 	w.ID, options = r.id, logIn(&p.room.options, p.ticket.Flow.Key, options)
 	options.ByAdmin = p.to.Transaction == "" && p.pl.byAdmin(p.ctx, p.ns.Name)
+	options.CommitterMark = admit.MarkOf(p.ctx, p.ns.Name)
 	if p.rerun != nil {
 		return p.rerun.answer(options)
 	}

@@ -53,6 +53,7 @@ func (pl *Pipeline) CommitTransaction(ctx context.Context, r *varvepb.CommitTran
 	}
 	commit := &pb.CommitTransaction{Transaction: r.Transaction, Options: logged(ctx, r.Options), OnConflict: r.OnConflict, BranchId: r.BranchId}
 	commit.IfState, commit.Options.ByAdmin = r.IfState, pl.byAdmin(ctx, r.Namespace)
+	commit.Options.CommitterMark = admit.MarkOf(ctx, r.Namespace)
 	if r.IfState != "" {
 		if err := pl.namespaces.CheckLevel(level.Three, "a branch's state"); err != nil {
 			return nil, err

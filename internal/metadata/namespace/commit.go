@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/requests"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -117,6 +118,9 @@ func (s step) newVersion(options *varvepb.CommitOptions, c requests.Contents, ch
 	version := s.arena.Versions.New()
 	version.Message, version.Author, version.Committer = options.GetMessage(), options.GetAuthor(), options.GetCommitter()
 	version.UnixMs, version.Changes, version.ChangesBefore, version.Labels = s.UnixMs, changes, h.Changes, options.GetLabels()
+	if h.Level >= level.Three {
+		version.CommitterMark = options.GetCommitterMark()
+	}
 	s.tree.AddVersion(version, listed)
 	h.Changes += changes
 	s.requests.UseKey(options.GetIdempotencyKey(), c.Compared(options))

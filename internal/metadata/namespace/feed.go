@@ -165,6 +165,9 @@ func (p *feedPage) full() bool {
 
 func (p *feedPage) begin(t tree.Tree, after uint64, from string) *varvepb.FeedVersion {
 	part := &varvepb.FeedVersion{Entry: t.Entry(t.Version), After: after, From: from}
+	if part.Entry != nil {
+		part.Entry.CommitterMark = 0 // A mirror's cluster has other keys, and one of level 2 would refuse the field.
+	}
 	for _, gap := range t.Header.Gaps {
 		if r := gap.Recovery; after < r.ResumedVersion && r.ResumedVersion <= t.Version && r.LastVersion+1 < r.ResumedVersion {
 			part.Gaps = append(part.Gaps, r)

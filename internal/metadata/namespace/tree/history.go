@@ -92,7 +92,7 @@ func (t Tree) Entry(version uint64) *varvepb.LogEntry {
 	}
 	return &varvepb.LogEntry{
 		Version: version, UnixMs: row.GetUnixMs(), Author: row.GetAuthor(), Committer: row.GetCommitter(), Message: row.GetMessage(), Changes: row.GetChanges(),
-		Labels: row.GetLabels(),
+		Labels: row.GetLabels(), CommitterMark: row.GetCommitterMark(),
 	}
 }
 
