@@ -9,7 +9,7 @@ import (
 // a snapshot, or else in a branch, which has no version. There are none if the cluster is below level 3.
 func (c *Client) SourceLabels(ctx context.Context, from Address) (map[string]string, error) {
 	ns, err := c.GetNamespace(ctx, from.Namespace)
-	if err != nil || ns.ClusterLevel == 0 {
+	if err != nil || ns.ClusterLevel == 0 && !ns.Limited { // Only level 3 has limited keys.
 		return nil, err
 	}
 	labels := map[string]string{"source": from.String()}

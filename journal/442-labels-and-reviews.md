@@ -20,7 +20,7 @@ commit, after its upload.
 | expiry | Labels go with their version, and stay with one that a snapshot keeps. |
 | branches and transactions | Labels belong to the commit, and a write into one refuses them. A refused merge leaves its branch open. |
 | a repeated request | An idempotency key does not compare labels, as it does not compare messages. A merge that is repeated with its state is replayed. |
-| a copy | `varve cp` between namespaces records its source. Python's `fs.cp` does not yet. |
+| a copy | `varve cp` and fsspec's `cp` between namespaces record their source. Within `fs.transaction` they do not, since its labels are the caller's. |
 | a name that is used again | Another branch of the name has another state. |
 | quotas, a full disk | Labels are bounded, and count as a message does. |
 | limited access keys | A folder's key sees only its own labels, and cannot filter by any. |

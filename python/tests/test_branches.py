@@ -35,6 +35,30 @@ def test_a_branch_is_written_read_compared_and_merged(client, ns):
     assert client.branches(ns) == []
 
 
+def test_a_merge_takes_only_the_state_that_was_reviewed(client, ns):
+    client.put(f"{ns}/a", b"1")
+    branch = client.create_branch(ns, "fix")
+    branch.publish([Put("a", b"2"), Put("b", b"3")])
+    client.put(f"{ns}/a", b"theirs")
+    first = client.review_branch(f"{ns}@fix")
+    assert [(d.path, d.kind) for d in first.changes] == [("a", "modified"), ("b", "added")]
+    assert (first.conflicts, first.more_conflicts, first.base, first.branch_id) == (["a"], False, 1, branch.branch_id)
+    branch.put("slipped-in", b"4")
+    with pytest.raises(varve.Conflict):
+        client.merge_branch(f"{ns}@fix", on_conflict="ours", if_state=first.state)
+    second = client.review_branch(f"{ns}@fix")
+    with pytest.raises(varve.Conflict):
+        client.merge_branch(f"{ns}@fix", on_conflict="ours", if_state=second.state, if_head=1)
+    with pytest.raises(varve.Invalid):
+        client.merge_branch(f"{ns}@fix", on_conflict="ours", if_state="")
+    for address, error in [(ns, varve.Invalid), (f"{ns}@fix/a", varve.Invalid), (f"{ns}@absent", varve.NotFound)]:
+        with pytest.raises(error):
+            client.review_branch(address)
+    assert contents(client, ns) == {"a": b"theirs"}
+    assert client.merge_branch(f"{ns}@fix", on_conflict="ours", if_state=second.state, if_head=2).version == 3
+    assert contents(client, ns) == {"a": b"2", "b": b"3", "slipped-in": b"4"}
+
+
 def test_fsspec_works_on_a_branch_and_chooses_a_side(client, ns):
     fs = fsspec.filesystem("varve", skip_instance_cache=True)
     fs.pipe(f"{ns}/a", b"1")

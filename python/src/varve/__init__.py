@@ -28,7 +28,7 @@ from .errors import (
     VarveError,
 )
 from .keys import AccessKey
-from .records import Branch, Difference, File, HistoryUsage, LogEntry, Namespace, Outcome, Snapshot, Usage
+from .records import Branch, Difference, File, HistoryUsage, LogEntry, Namespace, Outcome, Review, Snapshot, Usage
 from .sharing import Publication, Share
 from .transactions import OnConflict, Transaction
 from .transfers import Progress
@@ -37,7 +37,7 @@ __all__ = [
     "ABSENT", "AccessKey", "Address", "AlreadyCommitted", "Branch", "Change", "Client", "Config", "Conflict", "Content", "Copy",
     "Damaged", "Delete", "Denied", "Difference", "File", "Full", "HistoryUsage", "Invalid", "LogEntry", "Namespace",
     "NoSuchFile", "NotFound", "OnConflict", "Outcome", "Overloaded", "Pending", "Progress", "Publication", "Put", "Restore",
-    "Share", "Snapshot", "Transaction", "Unavailable", "Unknown", "Usage", "VarveError", "Watch", "WatchedVersion",
+    "Review", "Share", "Snapshot", "Transaction", "Unavailable", "Unknown", "Usage", "VarveError", "Watch", "WatchedVersion",
     "transaction",
 ]  # fmt: skip
 

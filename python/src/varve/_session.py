@@ -67,6 +67,11 @@ class Session:
         """A query about an address's namespace. If the address is pinned, no later namespace of that name answers it."""
         return self.query(at.namespace, method, {"namespace": at.namespace, **request}, same or same_for(self.config, at))
 
+    def is_at_level_three(self, namespace: str) -> bool:
+        """Of the cluster, which any namespace's description tells. Only such a one has limited access keys."""
+        described = self.query(namespace, "GetNamespace", {"name": namespace})
+        return bool(described.get("cluster_level") or described.get("limited"))
+
     def change(self, namespace: str, method: str, request: Mapping[str, Any], advice: str) -> Message:
         """Calls a method that is safe to repeat, but has no request ID to settle."""
         doubt = False

@@ -12,13 +12,14 @@ from ._labels import Labels, joined
 from ._leases import begin
 from ._publish import commit_options
 from ._reading import Where
+from ._review import review
 from ._session import Message, Session
 from ._usage import measure_history
 from ._watch import Watch
 from .address import Address
 from .config import Config
 from .errors import Conflict, Invalid, NoSuchFile
-from .records import HistoryUsage, Namespace, Outcome, Snapshot
+from .records import HistoryUsage, Namespace, Outcome, Review, Snapshot
 from .sharing import Sharing
 from .transactions import OnConflict, Transaction
 
@@ -90,6 +91,10 @@ class Client(Sharing):
             raise Invalid("a branch needs a name")
         return self._begin(_whole(address), {"branch": name, "author": author}, {"message": f"merge {name}"})
 
+    def review_branch(self, address: Where, *, branch_id: int = 0) -> Review:
+        """A merge's dry run, which changes nothing. Give its `state` to `merge_branch` to merge just what was reviewed."""
+        return review(self, Address.parse(address), branch_id)
+
     def merge_branch(
         self,
         address: Where,
@@ -98,13 +103,17 @@ class Client(Sharing):
         author: str = "",
         key: str = "",
         on_conflict: OnConflict = "",
+        if_state: str | None = None,
+        if_head: int | None = None,
         branch_id: int = 0,
         labels: Labels = None,
     ) -> Outcome:
         """Makes one version of all that the branch has changed, which ends it. See Transaction.commit."""
         message = message or f"merge {Address.parse(address).ref}"
-        branch = self.join(address, message=message, author=author, key=key, branch_id=branch_id, labels=labels)
-        return branch.commit(on_conflict=on_conflict)
+        options = commit_options(message, author, key, if_head, labels)
+        return Transaction(self, _whole(address), None, options, branch_id=branch_id).commit(
+            on_conflict=on_conflict, if_state=if_state
+        )
 
     def delete_branch(self, address: Where, *, branch_id: int = 0) -> None:
         """Drops all that was written to it. One that was merged is gone already."""

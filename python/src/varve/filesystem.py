@@ -29,10 +29,12 @@ from ._downloads import Wanted, download
 from ._file_to_write import FileToWrite, Text, adapt_compressors, text_options
 from ._fsspec_parts import FileSystemTransaction, FileToRead, Shared, describe, folder
 from ._held import HeldFiles
+from ._labels import Labels
 from ._lightning import tell_lightning_of
 from ._local import LocalSource, publishable
 from ._looks import Looks
 from ._options import condition_of, kept_from, put_of, refuse_those_of_a_copy, refuse_those_of_a_file, two_colons, unchanged
+from ._origins import Origins
 from ._pairs import is_same_place, pair, place_of
 from ._patterns import (
     Reach,
@@ -92,6 +94,8 @@ class _Call:
     named: set[str] = field(default_factory=set)
     #: What moves leave behind elsewhere. It is deleted last.
     moved: defaultdict[Address, list[Change]] = field(default_factory=lambda: defaultdict(list))
+    #: By namespace that is written, the others that it copies from.
+    origins: defaultdict[Address, Origins] = field(default_factory=lambda: defaultdict(Origins))
     downloads: list[Wanted] = field(default_factory=list)
     #: Where they go, unless the caller has named each file's place.
     top: Path | None = None
@@ -462,8 +466,17 @@ class VarveFileSystem(AbstractFileSystem):
             changes.append(
                 Put(to.path, content, content_type=file.content_type, metadata=file.metadata, s3_headers=file.s3_headers)
             )
+            if source.namespace != to.namespace and not to.ref:
+                self._note_origin(call.origins[to.with_path("")], path1, changing)
             if move:
                 call.moved[source.with_path("")].append(Delete(source.path, **unchanged(file)))
+
+    def _note_origin(self, origins: Origins, path: str, changing: bool) -> None:
+        named = Address.parse(self._strip_protocol(path))
+        if origins.has(named):
+            return origins.widen(named)
+        read = self._locate(path)
+        origins.begin(named, None if changing else read.version or self.client._base(read))
 
     def _open_source(self, call: _Call, path: str, changing: bool) -> tuple[File, Any]:
         at = self._locate(path)
@@ -707,7 +720,7 @@ class VarveFileSystem(AbstractFileSystem):
                 if to in call.held:
                     call.held[to].add(cast(list[Put], changes))  # Any other change is refused there.
                 else:
-                    self._publish(to, changes, progress)
+                    self._publish(to, changes, progress, self._labels_of(call, to))
             except VarveError as error:
                 if not written:
                     raise
@@ -715,9 +728,14 @@ class VarveFileSystem(AbstractFileSystem):
                 raise Unknown(f"the call has written to {', '.join(written)}, and then failed at {to.host}: {error}") from error
             written.append(to.host)
 
-    def _publish(self, to: Address, changes: Sequence[Change], progress: Progress | None = None) -> None:
+    def _labels_of(self, call: _Call, to: Address) -> Labels:
+        if to in call.origins and self.client._session.is_at_level_three(to.namespace):
+            return call.origins[to].labels()
+        return None
+
+    def _publish(self, to: Address, changes: Sequence[Change], progress: Progress | None = None, labels: Labels = None) -> None:
         try:
-            self.client.publish(to, changes, workers=self._workers, progress=progress)
+            self.client.publish(to, changes, labels=labels, workers=self._workers, progress=progress)
         except Conflict as conflict:
             if any(isinstance(change, Put) and change.if_version == ABSENT for change in changes):
                 raise _Exists(str(conflict)) from None

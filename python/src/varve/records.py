@@ -181,6 +181,20 @@ class Difference(_Record):
 
 
 @dataclass(frozen=True)
+class Review:
+    """What the merge of a branch would do, at one state of it."""
+
+    #: As a merge's `if_state`, it merges the branch only as it was reviewed.
+    state: str
+    branch_id: int
+    base: int
+    changes: list[Difference]
+    #: The paths at which a merge would now stop, and whether they were too many to find all.
+    conflicts: list[str]
+    more_conflicts: bool
+
+
+@dataclass(frozen=True)
 class FolderHistory:
     """The files that only older versions have. Each counts under the first of these that keeps it."""
 

@@ -121,27 +121,31 @@ class Transaction(Lease):
     def read(self, path: str, start: int = 0, end: int | None = None) -> bytes:
         return self._client.read(self.url(path), start, end)
 
-    def commit(self, *, on_conflict: OnConflict = "") -> Outcome:
+    def commit(self, *, on_conflict: OnConflict = "", if_state: str | None = None) -> Outcome:
         """Makes one version, and is safe to repeat. The first committer wins on each path.
 
         Once a branch's name has been given again, it needs the `branch_id`, which the handle from `create_branch` has.
 
         The loser gets a Conflict with the `paths`, and stays open: write those again, or choose a side. "ours" makes them
         what the transaction sees there, unless it wrote one on a condition, and "theirs" leaves them as they are now.
+
+        With `if_state`, from `Client.review_branch`, a branch that has been written since is a Conflict.
         """
+        if if_state is not None and not (isinstance(if_state, str) and if_state):
+            raise Invalid(f"if_state is the `state` of a review, and not {if_state!r}")
         raise_if_dropped()
         check_none_held(self._address.host)
         if self._address.in_transaction:
             check_all_closed(self._address.host)
-        side = on_conflict or self._on_conflict
+        fields: Message = {"on_conflict": on_conflict or self._on_conflict}
+        if if_state:  # A gateway of the release before refuses the field.
+            fields["if_state"] = if_state
         advice = f"commit {self.url()} again: a transaction commits at most once"
         if not self._address.in_transaction:
             advice = f"merge {self.url()} again: a branch is merged at most once"
         try:
             outcome = Outcome._decode(
-                self._end(
-                    "CommitTransaction", lambda id: {"on_conflict": side, "options": {**self._options, "request_id": id}}, advice
-                )
+                self._end("CommitTransaction", lambda id: {**fields, "options": {**self._options, "request_id": id}}, advice)
             )
         except Conflict as conflict:
             conflict.transaction = self.url()
