@@ -142,7 +142,7 @@ func (x EndedBranch_Role) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use EndedBranch_Role.Descriptor instead.
 func (EndedBranch_Role) EnumDescriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{132, 0}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{133, 0}
 }
 
 type Deletion_Scope int32
@@ -194,7 +194,7 @@ func (x Deletion_Scope) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Deletion_Scope.Descriptor instead.
 func (Deletion_Scope) EnumDescriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{134, 0}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{135, 0}
 }
 
 type Failure struct {
@@ -9686,7 +9686,11 @@ type FeedRequest struct {
 	// Without this a version that has labels is invalid, since a mirror that does not know them would drop them.
 	TakesLabels bool `protobuf:"varint,195,opt,name=takes_labels,json=takesLabels,proto3" json:"takes_labels,omitempty"`
 	// Gives instead the namespace's position, once its backup has all up to there. It is invalid below level 3.
-	BackedUp      bool `protobuf:"varint,196,opt,name=backed_up,json=backedUp,proto3" json:"backed_up,omitempty"`
+	BackedUp bool `protobuf:"varint,196,opt,name=backed_up,json=backedUp,proto3" json:"backed_up,omitempty"`
+	// With `written_after`: the page has `tickets` in place of `fresh_blocks`. This and the next are invalid below level 3.
+	WithTickets bool `protobuf:"varint,260,opt,name=with_tickets,json=withTickets,proto3" json:"with_tickets,omitempty"`
+	// Gives instead that ticket's block, in `fresh_blocks`. That is empty if its bytes have been collected since.
+	Ticket        []byte `protobuf:"bytes,261,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -9791,6 +9795,20 @@ func (x *FeedRequest) GetBackedUp() bool {
 	return false
 }
 
+func (x *FeedRequest) GetWithTickets() bool {
+	if x != nil {
+		return x.WithTickets
+	}
+	return false
+}
+
+func (x *FeedRequest) GetTicket() []byte {
+	if x != nil {
+		return x.Ticket
+	}
+	return nil
+}
+
 type FeedResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Only the first and the last can be parts.
@@ -9802,8 +9820,9 @@ type FeedResponse struct {
 	// With a `written_after` above 0: the bytes of some small blocks of its files, which may be replaced before they could be asked for.
 	FreshBlocks [][]byte `protobuf:"bytes,602,rep,name=fresh_blocks,json=freshBlocks,proto3" json:"fresh_blocks,omitempty"`
 	// With `written_after`: what an idempotency key would compare of the branch, and its last conflict. Only an import can read it.
-	BranchSums    []byte        `protobuf:"bytes,603,opt,name=branch_sums,json=branchSums,proto3" json:"branch_sums,omitempty"`
-	Position      *FeedPosition `protobuf:"bytes,195,opt,name=position,proto3" json:"position,omitempty"`
+	BranchSums    []byte         `protobuf:"bytes,603,opt,name=branch_sums,json=branchSums,proto3" json:"branch_sums,omitempty"`
+	Position      *FeedPosition  `protobuf:"bytes,195,opt,name=position,proto3" json:"position,omitempty"`
+	Tickets       []*BlockTicket `protobuf:"bytes,260,rep,name=tickets,proto3" json:"tickets,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -9887,6 +9906,66 @@ func (x *FeedResponse) GetPosition() *FeedPosition {
 	return nil
 }
 
+func (x *FeedResponse) GetTickets() []*BlockTicket {
+	if x != nil {
+		return x.Tickets
+	}
+	return nil
+}
+
+// BlockTicket reads a block of a branch from any gateway, though its file may have been replaced since.
+type BlockTicket struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Sha256        string                 `protobuf:"bytes,1,opt,name=sha256,proto3" json:"sha256,omitempty"`
+	Ticket        []byte                 `protobuf:"bytes,2,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BlockTicket) Reset() {
+	*x = BlockTicket{}
+	mi := &file_varvepb_varve_proto_msgTypes[126]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BlockTicket) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BlockTicket) ProtoMessage() {}
+
+func (x *BlockTicket) ProtoReflect() protoreflect.Message {
+	mi := &file_varvepb_varve_proto_msgTypes[126]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BlockTicket.ProtoReflect.Descriptor instead.
+func (*BlockTicket) Descriptor() ([]byte, []int) {
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{126}
+}
+
+func (x *BlockTicket) GetSha256() string {
+	if x != nil {
+		return x.Sha256
+	}
+	return ""
+}
+
+func (x *BlockTicket) GetTicket() []byte {
+	if x != nil {
+		return x.Ticket
+	}
+	return nil
+}
+
 // FeedPosition is one moment of a namespace.
 type FeedPosition struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -9902,7 +9981,7 @@ type FeedPosition struct {
 
 func (x *FeedPosition) Reset() {
 	*x = FeedPosition{}
-	mi := &file_varvepb_varve_proto_msgTypes[126]
+	mi := &file_varvepb_varve_proto_msgTypes[127]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9914,7 +9993,7 @@ func (x *FeedPosition) String() string {
 func (*FeedPosition) ProtoMessage() {}
 
 func (x *FeedPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[126]
+	mi := &file_varvepb_varve_proto_msgTypes[127]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9927,7 +10006,7 @@ func (x *FeedPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedPosition.ProtoReflect.Descriptor instead.
 func (*FeedPosition) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{126}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{127}
 }
 
 func (x *FeedPosition) GetHead() uint64 {
@@ -9969,7 +10048,7 @@ type FeedKeysRequest struct {
 
 func (x *FeedKeysRequest) Reset() {
 	*x = FeedKeysRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[127]
+	mi := &file_varvepb_varve_proto_msgTypes[128]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9981,7 +10060,7 @@ func (x *FeedKeysRequest) String() string {
 func (*FeedKeysRequest) ProtoMessage() {}
 
 func (x *FeedKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[127]
+	mi := &file_varvepb_varve_proto_msgTypes[128]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9994,7 +10073,7 @@ func (x *FeedKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedKeysRequest.ProtoReflect.Descriptor instead.
 func (*FeedKeysRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{127}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{128}
 }
 
 func (x *FeedKeysRequest) GetNamespace() string {
@@ -10026,7 +10105,7 @@ type UsedKeys struct {
 
 func (x *UsedKeys) Reset() {
 	*x = UsedKeys{}
-	mi := &file_varvepb_varve_proto_msgTypes[128]
+	mi := &file_varvepb_varve_proto_msgTypes[129]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10038,7 +10117,7 @@ func (x *UsedKeys) String() string {
 func (*UsedKeys) ProtoMessage() {}
 
 func (x *UsedKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[128]
+	mi := &file_varvepb_varve_proto_msgTypes[129]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10051,7 +10130,7 @@ func (x *UsedKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsedKeys.ProtoReflect.Descriptor instead.
 func (*UsedKeys) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{128}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{129}
 }
 
 func (x *UsedKeys) GetListed() []*UsedKey {
@@ -10088,7 +10167,7 @@ type UsedKey struct {
 
 func (x *UsedKey) Reset() {
 	*x = UsedKey{}
-	mi := &file_varvepb_varve_proto_msgTypes[129]
+	mi := &file_varvepb_varve_proto_msgTypes[130]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10100,7 +10179,7 @@ func (x *UsedKey) String() string {
 func (*UsedKey) ProtoMessage() {}
 
 func (x *UsedKey) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[129]
+	mi := &file_varvepb_varve_proto_msgTypes[130]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10113,7 +10192,7 @@ func (x *UsedKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsedKey.ProtoReflect.Descriptor instead.
 func (*UsedKey) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{129}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{130}
 }
 
 func (x *UsedKey) GetSha256() []byte {
@@ -10148,7 +10227,7 @@ type KeysPlace struct {
 
 func (x *KeysPlace) Reset() {
 	*x = KeysPlace{}
-	mi := &file_varvepb_varve_proto_msgTypes[130]
+	mi := &file_varvepb_varve_proto_msgTypes[131]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10160,7 +10239,7 @@ func (x *KeysPlace) String() string {
 func (*KeysPlace) ProtoMessage() {}
 
 func (x *KeysPlace) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[130]
+	mi := &file_varvepb_varve_proto_msgTypes[131]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10173,7 +10252,7 @@ func (x *KeysPlace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeysPlace.ProtoReflect.Descriptor instead.
 func (*KeysPlace) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{130}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{131}
 }
 
 func (x *KeysPlace) GetLoggedMs() uint64 {
@@ -10203,7 +10282,7 @@ type EndedBranches struct {
 
 func (x *EndedBranches) Reset() {
 	*x = EndedBranches{}
-	mi := &file_varvepb_varve_proto_msgTypes[131]
+	mi := &file_varvepb_varve_proto_msgTypes[132]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10215,7 +10294,7 @@ func (x *EndedBranches) String() string {
 func (*EndedBranches) ProtoMessage() {}
 
 func (x *EndedBranches) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[131]
+	mi := &file_varvepb_varve_proto_msgTypes[132]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10228,7 +10307,7 @@ func (x *EndedBranches) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedBranches.ProtoReflect.Descriptor instead.
 func (*EndedBranches) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{131}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{132}
 }
 
 func (x *EndedBranches) GetListed() []*EndedBranch {
@@ -10260,7 +10339,7 @@ type EndedBranch struct {
 
 func (x *EndedBranch) Reset() {
 	*x = EndedBranch{}
-	mi := &file_varvepb_varve_proto_msgTypes[132]
+	mi := &file_varvepb_varve_proto_msgTypes[133]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10272,7 +10351,7 @@ func (x *EndedBranch) String() string {
 func (*EndedBranch) ProtoMessage() {}
 
 func (x *EndedBranch) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[132]
+	mi := &file_varvepb_varve_proto_msgTypes[133]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10285,7 +10364,7 @@ func (x *EndedBranch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedBranch.ProtoReflect.Descriptor instead.
 func (*EndedBranch) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{132}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{133}
 }
 
 func (x *EndedBranch) GetName() string {
@@ -10340,7 +10419,7 @@ type Deletions struct {
 
 func (x *Deletions) Reset() {
 	*x = Deletions{}
-	mi := &file_varvepb_varve_proto_msgTypes[133]
+	mi := &file_varvepb_varve_proto_msgTypes[134]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10352,7 +10431,7 @@ func (x *Deletions) String() string {
 func (*Deletions) ProtoMessage() {}
 
 func (x *Deletions) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[133]
+	mi := &file_varvepb_varve_proto_msgTypes[134]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10365,7 +10444,7 @@ func (x *Deletions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deletions.ProtoReflect.Descriptor instead.
 func (*Deletions) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{133}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{134}
 }
 
 func (x *Deletions) GetUpTo() uint64 {
@@ -10414,7 +10493,7 @@ type Deletion struct {
 
 func (x *Deletion) Reset() {
 	*x = Deletion{}
-	mi := &file_varvepb_varve_proto_msgTypes[134]
+	mi := &file_varvepb_varve_proto_msgTypes[135]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10426,7 +10505,7 @@ func (x *Deletion) String() string {
 func (*Deletion) ProtoMessage() {}
 
 func (x *Deletion) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[134]
+	mi := &file_varvepb_varve_proto_msgTypes[135]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10439,7 +10518,7 @@ func (x *Deletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deletion.ProtoReflect.Descriptor instead.
 func (*Deletion) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{134}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{135}
 }
 
 func (x *Deletion) GetPath() string {
@@ -10482,7 +10561,7 @@ type FeedVersion struct {
 
 func (x *FeedVersion) Reset() {
 	*x = FeedVersion{}
-	mi := &file_varvepb_varve_proto_msgTypes[135]
+	mi := &file_varvepb_varve_proto_msgTypes[136]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10494,7 +10573,7 @@ func (x *FeedVersion) String() string {
 func (*FeedVersion) ProtoMessage() {}
 
 func (x *FeedVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[135]
+	mi := &file_varvepb_varve_proto_msgTypes[136]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10507,7 +10586,7 @@ func (x *FeedVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedVersion.ProtoReflect.Descriptor instead.
 func (*FeedVersion) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{135}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{136}
 }
 
 func (x *FeedVersion) GetEntry() *LogEntry {
@@ -10567,7 +10646,7 @@ type FeedChange struct {
 
 func (x *FeedChange) Reset() {
 	*x = FeedChange{}
-	mi := &file_varvepb_varve_proto_msgTypes[136]
+	mi := &file_varvepb_varve_proto_msgTypes[137]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10579,7 +10658,7 @@ func (x *FeedChange) String() string {
 func (*FeedChange) ProtoMessage() {}
 
 func (x *FeedChange) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[136]
+	mi := &file_varvepb_varve_proto_msgTypes[137]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10592,7 +10671,7 @@ func (x *FeedChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedChange.ProtoReflect.Descriptor instead.
 func (*FeedChange) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{136}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{137}
 }
 
 func (x *FeedChange) GetFile() *File {
@@ -10642,7 +10721,7 @@ type MergeRules struct {
 
 func (x *MergeRules) Reset() {
 	*x = MergeRules{}
-	mi := &file_varvepb_varve_proto_msgTypes[137]
+	mi := &file_varvepb_varve_proto_msgTypes[138]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10654,7 +10733,7 @@ func (x *MergeRules) String() string {
 func (*MergeRules) ProtoMessage() {}
 
 func (x *MergeRules) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[137]
+	mi := &file_varvepb_varve_proto_msgTypes[138]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10667,7 +10746,7 @@ func (x *MergeRules) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeRules.ProtoReflect.Descriptor instead.
 func (*MergeRules) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{137}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{138}
 }
 
 func (x *MergeRules) GetConditional() bool {
@@ -10725,7 +10804,7 @@ type Mirror struct {
 
 func (x *Mirror) Reset() {
 	*x = Mirror{}
-	mi := &file_varvepb_varve_proto_msgTypes[138]
+	mi := &file_varvepb_varve_proto_msgTypes[139]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10737,7 +10816,7 @@ func (x *Mirror) String() string {
 func (*Mirror) ProtoMessage() {}
 
 func (x *Mirror) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[138]
+	mi := &file_varvepb_varve_proto_msgTypes[139]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10750,7 +10829,7 @@ func (x *Mirror) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mirror.ProtoReflect.Descriptor instead.
 func (*Mirror) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{138}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{139}
 }
 
 func (x *Mirror) GetSourceId() uint64 {
@@ -10821,7 +10900,7 @@ type Following struct {
 
 func (x *Following) Reset() {
 	*x = Following{}
-	mi := &file_varvepb_varve_proto_msgTypes[139]
+	mi := &file_varvepb_varve_proto_msgTypes[140]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10833,7 +10912,7 @@ func (x *Following) String() string {
 func (*Following) ProtoMessage() {}
 
 func (x *Following) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[139]
+	mi := &file_varvepb_varve_proto_msgTypes[140]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10846,7 +10925,7 @@ func (x *Following) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Following.ProtoReflect.Descriptor instead.
 func (*Following) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{139}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{140}
 }
 
 func (x *Following) GetBeganUnixMs() int64 {
@@ -10914,7 +10993,7 @@ type ImportContact struct {
 
 func (x *ImportContact) Reset() {
 	*x = ImportContact{}
-	mi := &file_varvepb_varve_proto_msgTypes[140]
+	mi := &file_varvepb_varve_proto_msgTypes[141]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10926,7 +11005,7 @@ func (x *ImportContact) String() string {
 func (*ImportContact) ProtoMessage() {}
 
 func (x *ImportContact) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[140]
+	mi := &file_varvepb_varve_proto_msgTypes[141]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10939,7 +11018,7 @@ func (x *ImportContact) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportContact.ProtoReflect.Descriptor instead.
 func (*ImportContact) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{140}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{141}
 }
 
 func (x *ImportContact) GetTrouble() string {
@@ -10991,7 +11070,7 @@ type ImportRound struct {
 
 func (x *ImportRound) Reset() {
 	*x = ImportRound{}
-	mi := &file_varvepb_varve_proto_msgTypes[141]
+	mi := &file_varvepb_varve_proto_msgTypes[142]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11003,7 +11082,7 @@ func (x *ImportRound) String() string {
 func (*ImportRound) ProtoMessage() {}
 
 func (x *ImportRound) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[141]
+	mi := &file_varvepb_varve_proto_msgTypes[142]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11016,7 +11095,7 @@ func (x *ImportRound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportRound.ProtoReflect.Descriptor instead.
 func (*ImportRound) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{141}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{142}
 }
 
 func (x *ImportRound) GetAfterId() uint64 {
@@ -11082,7 +11161,7 @@ type Promotion struct {
 
 func (x *Promotion) Reset() {
 	*x = Promotion{}
-	mi := &file_varvepb_varve_proto_msgTypes[142]
+	mi := &file_varvepb_varve_proto_msgTypes[143]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11094,7 +11173,7 @@ func (x *Promotion) String() string {
 func (*Promotion) ProtoMessage() {}
 
 func (x *Promotion) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[142]
+	mi := &file_varvepb_varve_proto_msgTypes[143]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11107,7 +11186,7 @@ func (x *Promotion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Promotion.ProtoReflect.Descriptor instead.
 func (*Promotion) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{142}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{143}
 }
 
 func (x *Promotion) GetAsked() uint64 {
@@ -11154,7 +11233,7 @@ type ImportBranchIds struct {
 
 func (x *ImportBranchIds) Reset() {
 	*x = ImportBranchIds{}
-	mi := &file_varvepb_varve_proto_msgTypes[143]
+	mi := &file_varvepb_varve_proto_msgTypes[144]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11166,7 +11245,7 @@ func (x *ImportBranchIds) String() string {
 func (*ImportBranchIds) ProtoMessage() {}
 
 func (x *ImportBranchIds) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[143]
+	mi := &file_varvepb_varve_proto_msgTypes[144]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11179,7 +11258,7 @@ func (x *ImportBranchIds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportBranchIds.ProtoReflect.Descriptor instead.
 func (*ImportBranchIds) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{143}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{144}
 }
 
 func (x *ImportBranchIds) GetIds() []uint64 {
@@ -11201,7 +11280,7 @@ type StagedVersion struct {
 
 func (x *StagedVersion) Reset() {
 	*x = StagedVersion{}
-	mi := &file_varvepb_varve_proto_msgTypes[144]
+	mi := &file_varvepb_varve_proto_msgTypes[145]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11213,7 +11292,7 @@ func (x *StagedVersion) String() string {
 func (*StagedVersion) ProtoMessage() {}
 
 func (x *StagedVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[144]
+	mi := &file_varvepb_varve_proto_msgTypes[145]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11226,7 +11305,7 @@ func (x *StagedVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagedVersion.ProtoReflect.Descriptor instead.
 func (*StagedVersion) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{144}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{145}
 }
 
 func (x *StagedVersion) GetEntry() *LogEntry {
@@ -11281,7 +11360,7 @@ type ImportRequest struct {
 
 func (x *ImportRequest) Reset() {
 	*x = ImportRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[145]
+	mi := &file_varvepb_varve_proto_msgTypes[146]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11293,7 +11372,7 @@ func (x *ImportRequest) String() string {
 func (*ImportRequest) ProtoMessage() {}
 
 func (x *ImportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[145]
+	mi := &file_varvepb_varve_proto_msgTypes[146]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11306,7 +11385,7 @@ func (x *ImportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportRequest.ProtoReflect.Descriptor instead.
 func (*ImportRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{145}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{146}
 }
 
 func (x *ImportRequest) GetNamespace() string {
@@ -11601,7 +11680,7 @@ type ImportVersions struct {
 
 func (x *ImportVersions) Reset() {
 	*x = ImportVersions{}
-	mi := &file_varvepb_varve_proto_msgTypes[146]
+	mi := &file_varvepb_varve_proto_msgTypes[147]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11613,7 +11692,7 @@ func (x *ImportVersions) String() string {
 func (*ImportVersions) ProtoMessage() {}
 
 func (x *ImportVersions) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[146]
+	mi := &file_varvepb_varve_proto_msgTypes[147]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11626,7 +11705,7 @@ func (x *ImportVersions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportVersions.ProtoReflect.Descriptor instead.
 func (*ImportVersions) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{146}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{147}
 }
 
 func (x *ImportVersions) GetVersions() []*FeedVersion {
@@ -11647,7 +11726,7 @@ type ImportBegin struct {
 
 func (x *ImportBegin) Reset() {
 	*x = ImportBegin{}
-	mi := &file_varvepb_varve_proto_msgTypes[147]
+	mi := &file_varvepb_varve_proto_msgTypes[148]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11659,7 +11738,7 @@ func (x *ImportBegin) String() string {
 func (*ImportBegin) ProtoMessage() {}
 
 func (x *ImportBegin) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[147]
+	mi := &file_varvepb_varve_proto_msgTypes[148]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11672,7 +11751,7 @@ func (x *ImportBegin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportBegin.ProtoReflect.Descriptor instead.
 func (*ImportBegin) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{147}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{148}
 }
 
 func (x *ImportBegin) GetBranch() *Transaction {
@@ -11699,7 +11778,7 @@ type ImportPart struct {
 
 func (x *ImportPart) Reset() {
 	*x = ImportPart{}
-	mi := &file_varvepb_varve_proto_msgTypes[148]
+	mi := &file_varvepb_varve_proto_msgTypes[149]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11711,7 +11790,7 @@ func (x *ImportPart) String() string {
 func (*ImportPart) ProtoMessage() {}
 
 func (x *ImportPart) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[148]
+	mi := &file_varvepb_varve_proto_msgTypes[149]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11724,7 +11803,7 @@ func (x *ImportPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportPart.ProtoReflect.Descriptor instead.
 func (*ImportPart) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{148}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{149}
 }
 
 func (x *ImportPart) GetTransaction() string {
@@ -11774,7 +11853,7 @@ type ImportLost struct {
 
 func (x *ImportLost) Reset() {
 	*x = ImportLost{}
-	mi := &file_varvepb_varve_proto_msgTypes[149]
+	mi := &file_varvepb_varve_proto_msgTypes[150]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11786,7 +11865,7 @@ func (x *ImportLost) String() string {
 func (*ImportLost) ProtoMessage() {}
 
 func (x *ImportLost) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[149]
+	mi := &file_varvepb_varve_proto_msgTypes[150]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11799,7 +11878,7 @@ func (x *ImportLost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportLost.ProtoReflect.Descriptor instead.
 func (*ImportLost) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{149}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{150}
 }
 
 func (x *ImportLost) GetTransaction() string {
@@ -11826,7 +11905,7 @@ type ImportSnapshots struct {
 
 func (x *ImportSnapshots) Reset() {
 	*x = ImportSnapshots{}
-	mi := &file_varvepb_varve_proto_msgTypes[150]
+	mi := &file_varvepb_varve_proto_msgTypes[151]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11838,7 +11917,7 @@ func (x *ImportSnapshots) String() string {
 func (*ImportSnapshots) ProtoMessage() {}
 
 func (x *ImportSnapshots) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[150]
+	mi := &file_varvepb_varve_proto_msgTypes[151]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11851,7 +11930,7 @@ func (x *ImportSnapshots) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportSnapshots.ProtoReflect.Descriptor instead.
 func (*ImportSnapshots) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{150}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{151}
 }
 
 func (x *ImportSnapshots) GetSnapshots() []*Snapshot {
@@ -11872,7 +11951,7 @@ type ImportKept struct {
 
 func (x *ImportKept) Reset() {
 	*x = ImportKept{}
-	mi := &file_varvepb_varve_proto_msgTypes[151]
+	mi := &file_varvepb_varve_proto_msgTypes[152]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11884,7 +11963,7 @@ func (x *ImportKept) String() string {
 func (*ImportKept) ProtoMessage() {}
 
 func (x *ImportKept) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[151]
+	mi := &file_varvepb_varve_proto_msgTypes[152]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11897,7 +11976,7 @@ func (x *ImportKept) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportKept.ProtoReflect.Descriptor instead.
 func (*ImportKept) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{151}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{152}
 }
 
 func (x *ImportKept) GetListed() []*Kept {
@@ -11928,7 +12007,7 @@ type ImportFinish struct {
 
 func (x *ImportFinish) Reset() {
 	*x = ImportFinish{}
-	mi := &file_varvepb_varve_proto_msgTypes[152]
+	mi := &file_varvepb_varve_proto_msgTypes[153]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11940,7 +12019,7 @@ func (x *ImportFinish) String() string {
 func (*ImportFinish) ProtoMessage() {}
 
 func (x *ImportFinish) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[152]
+	mi := &file_varvepb_varve_proto_msgTypes[153]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11953,7 +12032,7 @@ func (x *ImportFinish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportFinish.ProtoReflect.Descriptor instead.
 func (*ImportFinish) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{152}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{153}
 }
 
 func (x *ImportFinish) GetHead() uint64 {
@@ -12006,7 +12085,7 @@ type GetUpgradeRequest struct {
 
 func (x *GetUpgradeRequest) Reset() {
 	*x = GetUpgradeRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[153]
+	mi := &file_varvepb_varve_proto_msgTypes[154]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12018,7 +12097,7 @@ func (x *GetUpgradeRequest) String() string {
 func (*GetUpgradeRequest) ProtoMessage() {}
 
 func (x *GetUpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[153]
+	mi := &file_varvepb_varve_proto_msgTypes[154]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12031,7 +12110,7 @@ func (x *GetUpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUpgradeRequest.ProtoReflect.Descriptor instead.
 func (*GetUpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{153}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{154}
 }
 
 type FinishUpgradeRequest struct {
@@ -12042,7 +12121,7 @@ type FinishUpgradeRequest struct {
 
 func (x *FinishUpgradeRequest) Reset() {
 	*x = FinishUpgradeRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[154]
+	mi := &file_varvepb_varve_proto_msgTypes[155]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12054,7 +12133,7 @@ func (x *FinishUpgradeRequest) String() string {
 func (*FinishUpgradeRequest) ProtoMessage() {}
 
 func (x *FinishUpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[154]
+	mi := &file_varvepb_varve_proto_msgTypes[155]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12067,7 +12146,7 @@ func (x *FinishUpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishUpgradeRequest.ProtoReflect.Descriptor instead.
 func (*FinishUpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{154}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{155}
 }
 
 type Upgrade struct {
@@ -12090,7 +12169,7 @@ type Upgrade struct {
 
 func (x *Upgrade) Reset() {
 	*x = Upgrade{}
-	mi := &file_varvepb_varve_proto_msgTypes[155]
+	mi := &file_varvepb_varve_proto_msgTypes[156]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12102,7 +12181,7 @@ func (x *Upgrade) String() string {
 func (*Upgrade) ProtoMessage() {}
 
 func (x *Upgrade) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[155]
+	mi := &file_varvepb_varve_proto_msgTypes[156]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12115,7 +12194,7 @@ func (x *Upgrade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upgrade.ProtoReflect.Descriptor instead.
 func (*Upgrade) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{155}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{156}
 }
 
 func (x *Upgrade) GetLevel() uint32 {
@@ -12181,7 +12260,7 @@ type LeftBehind struct {
 
 func (x *LeftBehind) Reset() {
 	*x = LeftBehind{}
-	mi := &file_varvepb_varve_proto_msgTypes[156]
+	mi := &file_varvepb_varve_proto_msgTypes[157]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12193,7 +12272,7 @@ func (x *LeftBehind) String() string {
 func (*LeftBehind) ProtoMessage() {}
 
 func (x *LeftBehind) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[156]
+	mi := &file_varvepb_varve_proto_msgTypes[157]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12206,7 +12285,7 @@ func (x *LeftBehind) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeftBehind.ProtoReflect.Descriptor instead.
 func (*LeftBehind) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{156}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{157}
 }
 
 func (x *LeftBehind) GetWhat() string {
@@ -12242,7 +12321,7 @@ type NodeBuild struct {
 
 func (x *NodeBuild) Reset() {
 	*x = NodeBuild{}
-	mi := &file_varvepb_varve_proto_msgTypes[157]
+	mi := &file_varvepb_varve_proto_msgTypes[158]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12254,7 +12333,7 @@ func (x *NodeBuild) String() string {
 func (*NodeBuild) ProtoMessage() {}
 
 func (x *NodeBuild) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[157]
+	mi := &file_varvepb_varve_proto_msgTypes[158]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12267,7 +12346,7 @@ func (x *NodeBuild) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeBuild.ProtoReflect.Descriptor instead.
 func (*NodeBuild) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{157}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{158}
 }
 
 func (x *NodeBuild) GetName() string {
@@ -13130,7 +13209,7 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"shardBytes\x12%\n" +
 	"\x0emissing_shards\x18\v \x01(\x04R\rmissingShards\x12%\n" +
 	"\x0egarbage_shards\x18\f \x01(\x04R\rgarbageShards\x12#\n" +
-	"\rgarbage_bytes\x18\r \x01(\x04R\fgarbageBytes\"\xd3\x02\n" +
+	"\rgarbage_bytes\x18\r \x01(\x04R\fgarbageBytes\"\x90\x03\n" +
 	"\vFeedRequest\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x12\n" +
@@ -13141,8 +13220,10 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\x0edeletions_from\x18\xa3\x02 \x01(\fR\rdeletionsFrom\x12)\n" +
 	"\rwritten_after\x18\xd8\x04 \x01(\x04H\x00R\fwrittenAfter\x88\x01\x01\x12\"\n" +
 	"\ftakes_labels\x18\xc3\x01 \x01(\bR\vtakesLabels\x12\x1c\n" +
-	"\tbacked_up\x18\xc4\x01 \x01(\bR\bbackedUpB\x10\n" +
-	"\x0e_written_after\"\xaa\x02\n" +
+	"\tbacked_up\x18\xc4\x01 \x01(\bR\bbackedUp\x12\"\n" +
+	"\fwith_tickets\x18\x84\x02 \x01(\bR\vwithTickets\x12\x17\n" +
+	"\x06ticket\x18\x85\x02 \x01(\fR\x06ticketB\x10\n" +
+	"\x0e_written_after\"\xdc\x02\n" +
 	"\fFeedResponse\x121\n" +
 	"\bversions\x18\x01 \x03(\v2\x15.varve.v1.FeedVersionR\bversions\x122\n" +
 	"\tdeletions\x18\xa2\x02 \x01(\v2\x13.varve.v1.DeletionsR\tdeletions\x12\x14\n" +
@@ -13151,7 +13232,11 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\ffresh_blocks\x18\xda\x04 \x03(\fR\vfreshBlocks\x12 \n" +
 	"\vbranch_sums\x18\xdb\x04 \x01(\fR\n" +
 	"branchSums\x123\n" +
-	"\bposition\x18\xc3\x01 \x01(\v2\x16.varve.v1.FeedPositionR\bposition\"|\n" +
+	"\bposition\x18\xc3\x01 \x01(\v2\x16.varve.v1.FeedPositionR\bposition\x120\n" +
+	"\atickets\x18\x84\x02 \x03(\v2\x15.varve.v1.BlockTicketR\atickets\"=\n" +
+	"\vBlockTicket\x12\x16\n" +
+	"\x06sha256\x18\x01 \x01(\tR\x06sha256\x12\x16\n" +
+	"\x06ticket\x18\x02 \x01(\fR\x06ticket\"|\n" +
 	"\fFeedPosition\x12\x12\n" +
 	"\x04head\x18\x01 \x01(\x04R\x04head\x12\x13\n" +
 	"\x05as_of\x18\x02 \x01(\x04R\x04asOf\x12&\n" +
@@ -13415,7 +13500,7 @@ func file_varvepb_varve_proto_rawDescGZIP() []byte {
 }
 
 var file_varvepb_varve_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_varvepb_varve_proto_msgTypes = make([]protoimpl.MessageInfo, 165)
+var file_varvepb_varve_proto_msgTypes = make([]protoimpl.MessageInfo, 166)
 var file_varvepb_varve_proto_goTypes = []any{
 	(Right)(0),                        // 0: varve.v1.Right
 	(EndedBranch_Role)(0),             // 1: varve.v1.EndedBranch.Role
@@ -13546,45 +13631,46 @@ var file_varvepb_varve_proto_goTypes = []any{
 	(*AuditResponse)(nil),             // 126: varve.v1.AuditResponse
 	(*FeedRequest)(nil),               // 127: varve.v1.FeedRequest
 	(*FeedResponse)(nil),              // 128: varve.v1.FeedResponse
-	(*FeedPosition)(nil),              // 129: varve.v1.FeedPosition
-	(*FeedKeysRequest)(nil),           // 130: varve.v1.FeedKeysRequest
-	(*UsedKeys)(nil),                  // 131: varve.v1.UsedKeys
-	(*UsedKey)(nil),                   // 132: varve.v1.UsedKey
-	(*KeysPlace)(nil),                 // 133: varve.v1.KeysPlace
-	(*EndedBranches)(nil),             // 134: varve.v1.EndedBranches
-	(*EndedBranch)(nil),               // 135: varve.v1.EndedBranch
-	(*Deletions)(nil),                 // 136: varve.v1.Deletions
-	(*Deletion)(nil),                  // 137: varve.v1.Deletion
-	(*FeedVersion)(nil),               // 138: varve.v1.FeedVersion
-	(*FeedChange)(nil),                // 139: varve.v1.FeedChange
-	(*MergeRules)(nil),                // 140: varve.v1.MergeRules
-	(*Mirror)(nil),                    // 141: varve.v1.Mirror
-	(*Following)(nil),                 // 142: varve.v1.Following
-	(*ImportContact)(nil),             // 143: varve.v1.ImportContact
-	(*ImportRound)(nil),               // 144: varve.v1.ImportRound
-	(*Promotion)(nil),                 // 145: varve.v1.Promotion
-	(*ImportBranchIds)(nil),           // 146: varve.v1.ImportBranchIds
-	(*StagedVersion)(nil),             // 147: varve.v1.StagedVersion
-	(*ImportRequest)(nil),             // 148: varve.v1.ImportRequest
-	(*ImportVersions)(nil),            // 149: varve.v1.ImportVersions
-	(*ImportBegin)(nil),               // 150: varve.v1.ImportBegin
-	(*ImportPart)(nil),                // 151: varve.v1.ImportPart
-	(*ImportLost)(nil),                // 152: varve.v1.ImportLost
-	(*ImportSnapshots)(nil),           // 153: varve.v1.ImportSnapshots
-	(*ImportKept)(nil),                // 154: varve.v1.ImportKept
-	(*ImportFinish)(nil),              // 155: varve.v1.ImportFinish
-	(*GetUpgradeRequest)(nil),         // 156: varve.v1.GetUpgradeRequest
-	(*FinishUpgradeRequest)(nil),      // 157: varve.v1.FinishUpgradeRequest
-	(*Upgrade)(nil),                   // 158: varve.v1.Upgrade
-	(*LeftBehind)(nil),                // 159: varve.v1.LeftBehind
-	(*NodeBuild)(nil),                 // 160: varve.v1.NodeBuild
-	nil,                               // 161: varve.v1.StatusResponse.BuildsEntry
-	nil,                               // 162: varve.v1.StatusResponse.RefusalsPerSecondEntry
-	nil,                               // 163: varve.v1.StatusResponse.ReadForCommitsEntry
-	nil,                               // 164: varve.v1.Put.MetadataEntry
-	nil,                               // 165: varve.v1.Put.S3HeadersEntry
-	nil,                               // 166: varve.v1.File.MetadataEntry
-	nil,                               // 167: varve.v1.File.S3HeadersEntry
+	(*BlockTicket)(nil),               // 129: varve.v1.BlockTicket
+	(*FeedPosition)(nil),              // 130: varve.v1.FeedPosition
+	(*FeedKeysRequest)(nil),           // 131: varve.v1.FeedKeysRequest
+	(*UsedKeys)(nil),                  // 132: varve.v1.UsedKeys
+	(*UsedKey)(nil),                   // 133: varve.v1.UsedKey
+	(*KeysPlace)(nil),                 // 134: varve.v1.KeysPlace
+	(*EndedBranches)(nil),             // 135: varve.v1.EndedBranches
+	(*EndedBranch)(nil),               // 136: varve.v1.EndedBranch
+	(*Deletions)(nil),                 // 137: varve.v1.Deletions
+	(*Deletion)(nil),                  // 138: varve.v1.Deletion
+	(*FeedVersion)(nil),               // 139: varve.v1.FeedVersion
+	(*FeedChange)(nil),                // 140: varve.v1.FeedChange
+	(*MergeRules)(nil),                // 141: varve.v1.MergeRules
+	(*Mirror)(nil),                    // 142: varve.v1.Mirror
+	(*Following)(nil),                 // 143: varve.v1.Following
+	(*ImportContact)(nil),             // 144: varve.v1.ImportContact
+	(*ImportRound)(nil),               // 145: varve.v1.ImportRound
+	(*Promotion)(nil),                 // 146: varve.v1.Promotion
+	(*ImportBranchIds)(nil),           // 147: varve.v1.ImportBranchIds
+	(*StagedVersion)(nil),             // 148: varve.v1.StagedVersion
+	(*ImportRequest)(nil),             // 149: varve.v1.ImportRequest
+	(*ImportVersions)(nil),            // 150: varve.v1.ImportVersions
+	(*ImportBegin)(nil),               // 151: varve.v1.ImportBegin
+	(*ImportPart)(nil),                // 152: varve.v1.ImportPart
+	(*ImportLost)(nil),                // 153: varve.v1.ImportLost
+	(*ImportSnapshots)(nil),           // 154: varve.v1.ImportSnapshots
+	(*ImportKept)(nil),                // 155: varve.v1.ImportKept
+	(*ImportFinish)(nil),              // 156: varve.v1.ImportFinish
+	(*GetUpgradeRequest)(nil),         // 157: varve.v1.GetUpgradeRequest
+	(*FinishUpgradeRequest)(nil),      // 158: varve.v1.FinishUpgradeRequest
+	(*Upgrade)(nil),                   // 159: varve.v1.Upgrade
+	(*LeftBehind)(nil),                // 160: varve.v1.LeftBehind
+	(*NodeBuild)(nil),                 // 161: varve.v1.NodeBuild
+	nil,                               // 162: varve.v1.StatusResponse.BuildsEntry
+	nil,                               // 163: varve.v1.StatusResponse.RefusalsPerSecondEntry
+	nil,                               // 164: varve.v1.StatusResponse.ReadForCommitsEntry
+	nil,                               // 165: varve.v1.Put.MetadataEntry
+	nil,                               // 166: varve.v1.Put.S3HeadersEntry
+	nil,                               // 167: varve.v1.File.MetadataEntry
+	nil,                               // 168: varve.v1.File.S3HeadersEntry
 }
 var file_varvepb_varve_proto_depIdxs = []int32{
 	4,   // 0: varve.v1.Failure.error:type_name -> varve.v1.Error
@@ -13603,17 +13689,17 @@ var file_varvepb_varve_proto_depIdxs = []int32{
 	49,  // 13: varve.v1.StatusResponse.nodes:type_name -> varve.v1.Node
 	47,  // 14: varve.v1.StatusResponse.homes:type_name -> varve.v1.Home
 	39,  // 15: varve.v1.StatusResponse.zones:type_name -> varve.v1.Zone
-	161, // 16: varve.v1.StatusResponse.builds:type_name -> varve.v1.StatusResponse.BuildsEntry
+	162, // 16: varve.v1.StatusResponse.builds:type_name -> varve.v1.StatusResponse.BuildsEntry
 	40,  // 17: varve.v1.StatusResponse.weakest_pack:type_name -> varve.v1.Margin
 	40,  // 18: varve.v1.StatusResponse.weakest_group:type_name -> varve.v1.Margin
 	41,  // 19: varve.v1.StatusResponse.repair:type_name -> varve.v1.RepairProgress
 	42,  // 20: varve.v1.StatusResponse.backlog:type_name -> varve.v1.Backlog
 	43,  // 21: varve.v1.StatusResponse.hot:type_name -> varve.v1.HotNamespace
-	162, // 22: varve.v1.StatusResponse.refusals_per_second:type_name -> varve.v1.StatusResponse.RefusalsPerSecondEntry
+	163, // 22: varve.v1.StatusResponse.refusals_per_second:type_name -> varve.v1.StatusResponse.RefusalsPerSecondEntry
 	38,  // 23: varve.v1.StatusResponse.mirrors:type_name -> varve.v1.MirrorLag
 	44,  // 24: varve.v1.StatusResponse.open_transactions:type_name -> varve.v1.OpenTransactions
 	37,  // 25: varve.v1.StatusResponse.balance:type_name -> varve.v1.Balance
-	163, // 26: varve.v1.StatusResponse.read_for_commits:type_name -> varve.v1.StatusResponse.ReadForCommitsEntry
+	164, // 26: varve.v1.StatusResponse.read_for_commits:type_name -> varve.v1.StatusResponse.ReadForCommitsEntry
 	45,  // 27: varve.v1.StatusResponse.meta_forecast:type_name -> varve.v1.Forecast
 	45,  // 28: varve.v1.StatusResponse.store_forecast:type_name -> varve.v1.Forecast
 	46,  // 29: varve.v1.StatusResponse.growing:type_name -> varve.v1.Growth
@@ -13624,7 +13710,7 @@ var file_varvepb_varve_proto_depIdxs = []int32{
 	67,  // 34: varve.v1.Settings.stripe:type_name -> varve.v1.Scheme
 	68,  // 35: varve.v1.Namespace.settings:type_name -> varve.v1.Settings
 	58,  // 36: varve.v1.Namespace.recoveries:type_name -> varve.v1.Recovery
-	141, // 37: varve.v1.Namespace.mirror:type_name -> varve.v1.Mirror
+	142, // 37: varve.v1.Namespace.mirror:type_name -> varve.v1.Mirror
 	68,  // 38: varve.v1.CreateNamespaceRequest.settings:type_name -> varve.v1.Settings
 	69,  // 39: varve.v1.ListNamespacesResponse.namespaces:type_name -> varve.v1.Namespace
 	68,  // 40: varve.v1.UpdateNamespaceRequest.settings:type_name -> varve.v1.Settings
@@ -13635,8 +13721,8 @@ var file_varvepb_varve_proto_depIdxs = []int32{
 	81,  // 45: varve.v1.Change.copy:type_name -> varve.v1.Copy
 	82,  // 46: varve.v1.Change.restore:type_name -> varve.v1.Restore
 	78,  // 47: varve.v1.Change.if_seen:type_name -> varve.v1.Seen
-	164, // 48: varve.v1.Put.metadata:type_name -> varve.v1.Put.MetadataEntry
-	165, // 49: varve.v1.Put.s3_headers:type_name -> varve.v1.Put.S3HeadersEntry
+	165, // 48: varve.v1.Put.metadata:type_name -> varve.v1.Put.MetadataEntry
+	166, // 49: varve.v1.Put.s3_headers:type_name -> varve.v1.Put.S3HeadersEntry
 	6,   // 50: varve.v1.CommitOptions.request_id:type_name -> varve.v1.RequestId
 	77,  // 51: varve.v1.CommitRequest.changes:type_name -> varve.v1.Change
 	83,  // 52: varve.v1.CommitRequest.options:type_name -> varve.v1.CommitOptions
@@ -13646,9 +13732,9 @@ var file_varvepb_varve_proto_depIdxs = []int32{
 	6,   // 56: varve.v1.SettleRequest.request_id:type_name -> varve.v1.RequestId
 	89,  // 57: varve.v1.StatResponse.file:type_name -> varve.v1.File
 	90,  // 58: varve.v1.StatResponse.blocks:type_name -> varve.v1.Block
-	166, // 59: varve.v1.File.metadata:type_name -> varve.v1.File.MetadataEntry
+	167, // 59: varve.v1.File.metadata:type_name -> varve.v1.File.MetadataEntry
 	90,  // 60: varve.v1.File.blocks:type_name -> varve.v1.Block
-	167, // 61: varve.v1.File.s3_headers:type_name -> varve.v1.File.S3HeadersEntry
+	168, // 61: varve.v1.File.s3_headers:type_name -> varve.v1.File.S3HeadersEntry
 	89,  // 62: varve.v1.ListResponse.files:type_name -> varve.v1.File
 	95,  // 63: varve.v1.ReadFilesResponse.contents:type_name -> varve.v1.Content
 	89,  // 64: varve.v1.Content.file:type_name -> varve.v1.File
@@ -13670,167 +13756,168 @@ var file_varvepb_varve_proto_depIdxs = []int32{
 	83,  // 80: varve.v1.CommitTransactionRequest.options:type_name -> varve.v1.CommitOptions
 	6,   // 81: varve.v1.TransactionRequest.request_id:type_name -> varve.v1.RequestId
 	124, // 82: varve.v1.ListTransactionsResponse.transactions:type_name -> varve.v1.Transaction
-	134, // 83: varve.v1.ListTransactionsResponse.ended:type_name -> varve.v1.EndedBranches
-	138, // 84: varve.v1.FeedResponse.versions:type_name -> varve.v1.FeedVersion
-	136, // 85: varve.v1.FeedResponse.deletions:type_name -> varve.v1.Deletions
-	129, // 86: varve.v1.FeedResponse.position:type_name -> varve.v1.FeedPosition
-	133, // 87: varve.v1.FeedKeysRequest.from:type_name -> varve.v1.KeysPlace
-	132, // 88: varve.v1.UsedKeys.listed:type_name -> varve.v1.UsedKey
-	133, // 89: varve.v1.UsedKeys.next:type_name -> varve.v1.KeysPlace
-	135, // 90: varve.v1.EndedBranches.listed:type_name -> varve.v1.EndedBranch
-	1,   // 91: varve.v1.EndedBranch.role:type_name -> varve.v1.EndedBranch.Role
-	137, // 92: varve.v1.Deletions.listed:type_name -> varve.v1.Deletion
-	2,   // 93: varve.v1.Deletion.scope:type_name -> varve.v1.Deletion.Scope
-	103, // 94: varve.v1.FeedVersion.entry:type_name -> varve.v1.LogEntry
-	139, // 95: varve.v1.FeedVersion.changes:type_name -> varve.v1.FeedChange
-	58,  // 96: varve.v1.FeedVersion.gaps:type_name -> varve.v1.Recovery
-	89,  // 97: varve.v1.FeedChange.file:type_name -> varve.v1.File
-	140, // 98: varve.v1.FeedChange.merge:type_name -> varve.v1.MergeRules
-	147, // 99: varve.v1.Mirror.staged:type_name -> varve.v1.StagedVersion
-	142, // 100: varve.v1.Mirror.following:type_name -> varve.v1.Following
-	143, // 101: varve.v1.Following.contact:type_name -> varve.v1.ImportContact
-	144, // 102: varve.v1.Following.round:type_name -> varve.v1.ImportRound
-	145, // 103: varve.v1.Following.promotion:type_name -> varve.v1.Promotion
-	68,  // 104: varve.v1.ImportRound.limits:type_name -> varve.v1.Settings
-	155, // 105: varve.v1.Promotion.finish:type_name -> varve.v1.ImportFinish
-	4,   // 106: varve.v1.Promotion.error:type_name -> varve.v1.Error
-	103, // 107: varve.v1.StagedVersion.entry:type_name -> varve.v1.LogEntry
-	58,  // 108: varve.v1.StagedVersion.gaps:type_name -> varve.v1.Recovery
-	6,   // 109: varve.v1.ImportRequest.request_id:type_name -> varve.v1.RequestId
-	149, // 110: varve.v1.ImportRequest.versions:type_name -> varve.v1.ImportVersions
-	150, // 111: varve.v1.ImportRequest.begin:type_name -> varve.v1.ImportBegin
-	151, // 112: varve.v1.ImportRequest.part:type_name -> varve.v1.ImportPart
-	153, // 113: varve.v1.ImportRequest.snapshots:type_name -> varve.v1.ImportSnapshots
-	155, // 114: varve.v1.ImportRequest.finish:type_name -> varve.v1.ImportFinish
-	136, // 115: varve.v1.ImportRequest.deletions:type_name -> varve.v1.Deletions
-	152, // 116: varve.v1.ImportRequest.lost:type_name -> varve.v1.ImportLost
-	134, // 117: varve.v1.ImportRequest.ended_branches:type_name -> varve.v1.EndedBranches
-	131, // 118: varve.v1.ImportRequest.used_keys:type_name -> varve.v1.UsedKeys
-	143, // 119: varve.v1.ImportRequest.contact:type_name -> varve.v1.ImportContact
-	144, // 120: varve.v1.ImportRequest.round:type_name -> varve.v1.ImportRound
-	146, // 121: varve.v1.ImportRequest.drop_branches:type_name -> varve.v1.ImportBranchIds
-	145, // 122: varve.v1.ImportRequest.promotion:type_name -> varve.v1.Promotion
-	154, // 123: varve.v1.ImportRequest.kept:type_name -> varve.v1.ImportKept
-	138, // 124: varve.v1.ImportVersions.versions:type_name -> varve.v1.FeedVersion
-	124, // 125: varve.v1.ImportBegin.branch:type_name -> varve.v1.Transaction
-	138, // 126: varve.v1.ImportPart.part:type_name -> varve.v1.FeedVersion
-	90,  // 127: varve.v1.ImportLost.blocks:type_name -> varve.v1.Block
-	100, // 128: varve.v1.ImportSnapshots.snapshots:type_name -> varve.v1.Snapshot
-	104, // 129: varve.v1.ImportKept.listed:type_name -> varve.v1.Kept
-	68,  // 130: varve.v1.ImportFinish.settings:type_name -> varve.v1.Settings
-	160, // 131: varve.v1.Upgrade.nodes:type_name -> varve.v1.NodeBuild
-	159, // 132: varve.v1.Upgrade.left:type_name -> varve.v1.LeftBehind
-	8,   // 133: varve.v1.Varve.Init:input_type -> varve.v1.InitRequest
-	35,  // 134: varve.v1.Varve.Status:input_type -> varve.v1.StatusRequest
-	50,  // 135: varve.v1.Varve.ListNodes:input_type -> varve.v1.ListNodesRequest
-	52,  // 136: varve.v1.Varve.DrainNode:input_type -> varve.v1.DrainNodeRequest
-	53,  // 137: varve.v1.Varve.GetDrain:input_type -> varve.v1.GetDrainRequest
-	55,  // 138: varve.v1.Varve.RemoveNode:input_type -> varve.v1.RemoveNodeRequest
-	63,  // 139: varve.v1.Varve.OkToStop:input_type -> varve.v1.OkToStopRequest
-	65,  // 140: varve.v1.Varve.MaintainNodes:input_type -> varve.v1.MaintainNodesRequest
-	156, // 141: varve.v1.Varve.GetUpgrade:input_type -> varve.v1.GetUpgradeRequest
-	157, // 142: varve.v1.Varve.FinishUpgrade:input_type -> varve.v1.FinishUpgradeRequest
-	59,  // 143: varve.v1.Varve.RecoverNamespace:input_type -> varve.v1.RecoverNamespaceRequest
-	61,  // 144: varve.v1.Varve.RecoverRoot:input_type -> varve.v1.RecoverRootRequest
-	15,  // 145: varve.v1.Varve.CreateKey:input_type -> varve.v1.CreateKeyRequest
-	16,  // 146: varve.v1.Varve.UpdateKey:input_type -> varve.v1.UpdateKeyRequest
-	17,  // 147: varve.v1.Varve.RevokeKey:input_type -> varve.v1.RevokeKeyRequest
-	18,  // 148: varve.v1.Varve.ListKeys:input_type -> varve.v1.ListKeysRequest
-	20,  // 149: varve.v1.Varve.SetPublic:input_type -> varve.v1.SetPublicRequest
-	22,  // 150: varve.v1.Varve.RotateKey:input_type -> varve.v1.RotateKeyRequest
-	23,  // 151: varve.v1.Varve.RotateToken:input_type -> varve.v1.RotateTokenRequest
-	25,  // 152: varve.v1.Varve.CreateShare:input_type -> varve.v1.CreateShareRequest
-	26,  // 153: varve.v1.Varve.ListShares:input_type -> varve.v1.ListSharesRequest
-	27,  // 154: varve.v1.Varve.RevokeShare:input_type -> varve.v1.RevokeShareRequest
-	30,  // 155: varve.v1.Varve.PublishSnapshot:input_type -> varve.v1.PublishSnapshotRequest
-	31,  // 156: varve.v1.Varve.UnpublishSnapshot:input_type -> varve.v1.UnpublishSnapshotRequest
-	33,  // 157: varve.v1.Varve.ListPublications:input_type -> varve.v1.ListPublicationsRequest
-	70,  // 158: varve.v1.Varve.CreateNamespace:input_type -> varve.v1.CreateNamespaceRequest
-	71,  // 159: varve.v1.Varve.GetNamespace:input_type -> varve.v1.GetNamespaceRequest
-	72,  // 160: varve.v1.Varve.ListNamespaces:input_type -> varve.v1.ListNamespacesRequest
-	74,  // 161: varve.v1.Varve.UpdateNamespace:input_type -> varve.v1.UpdateNamespaceRequest
-	75,  // 162: varve.v1.Varve.DeleteNamespace:input_type -> varve.v1.DeleteNamespaceRequest
-	84,  // 163: varve.v1.Varve.Commit:input_type -> varve.v1.CommitRequest
-	86,  // 164: varve.v1.Varve.Settle:input_type -> varve.v1.SettleRequest
-	87,  // 165: varve.v1.Varve.Stat:input_type -> varve.v1.StatRequest
-	91,  // 166: varve.v1.Varve.List:input_type -> varve.v1.ListRequest
-	93,  // 167: varve.v1.Varve.ReadFiles:input_type -> varve.v1.ReadFilesRequest
-	101, // 168: varve.v1.Varve.Log:input_type -> varve.v1.LogRequest
-	109, // 169: varve.v1.Varve.Watch:input_type -> varve.v1.WatchRequest
-	112, // 170: varve.v1.Varve.Diff:input_type -> varve.v1.DiffRequest
-	105, // 171: varve.v1.Varve.MeasureHistory:input_type -> varve.v1.MeasureHistoryRequest
-	116, // 172: varve.v1.Varve.FindBlocks:input_type -> varve.v1.FindBlocksRequest
-	125, // 173: varve.v1.Varve.Audit:input_type -> varve.v1.AuditRequest
-	10,  // 174: varve.v1.Varve.ListLost:input_type -> varve.v1.ListLostRequest
-	118, // 175: varve.v1.Varve.BeginTransaction:input_type -> varve.v1.BeginTransactionRequest
-	119, // 176: varve.v1.Varve.CommitTransaction:input_type -> varve.v1.CommitTransactionRequest
-	120, // 177: varve.v1.Varve.AbortTransaction:input_type -> varve.v1.TransactionRequest
-	120, // 178: varve.v1.Varve.RenewTransaction:input_type -> varve.v1.TransactionRequest
-	122, // 179: varve.v1.Varve.ListTransactions:input_type -> varve.v1.ListTransactionsRequest
-	96,  // 180: varve.v1.Varve.CreateSnapshot:input_type -> varve.v1.CreateSnapshotRequest
-	97,  // 181: varve.v1.Varve.DeleteSnapshot:input_type -> varve.v1.DeleteSnapshotRequest
-	98,  // 182: varve.v1.Varve.ListSnapshots:input_type -> varve.v1.ListSnapshotsRequest
-	127, // 183: varve.v1.Varve.Feed:input_type -> varve.v1.FeedRequest
-	130, // 184: varve.v1.Varve.FeedKeys:input_type -> varve.v1.FeedKeysRequest
-	148, // 185: varve.v1.Varve.Import:input_type -> varve.v1.ImportRequest
-	9,   // 186: varve.v1.Varve.Init:output_type -> varve.v1.InitResponse
-	36,  // 187: varve.v1.Varve.Status:output_type -> varve.v1.StatusResponse
-	51,  // 188: varve.v1.Varve.ListNodes:output_type -> varve.v1.ListNodesResponse
-	49,  // 189: varve.v1.Varve.DrainNode:output_type -> varve.v1.Node
-	54,  // 190: varve.v1.Varve.GetDrain:output_type -> varve.v1.Drain
-	57,  // 191: varve.v1.Varve.RemoveNode:output_type -> varve.v1.RemoveNodeResponse
-	64,  // 192: varve.v1.Varve.OkToStop:output_type -> varve.v1.OkToStopResponse
-	66,  // 193: varve.v1.Varve.MaintainNodes:output_type -> varve.v1.MaintainNodesResponse
-	158, // 194: varve.v1.Varve.GetUpgrade:output_type -> varve.v1.Upgrade
-	158, // 195: varve.v1.Varve.FinishUpgrade:output_type -> varve.v1.Upgrade
-	60,  // 196: varve.v1.Varve.RecoverNamespace:output_type -> varve.v1.RecoverNamespaceResponse
-	62,  // 197: varve.v1.Varve.RecoverRoot:output_type -> varve.v1.RecoverRootResponse
-	14,  // 198: varve.v1.Varve.CreateKey:output_type -> varve.v1.Key
-	14,  // 199: varve.v1.Varve.UpdateKey:output_type -> varve.v1.Key
-	14,  // 200: varve.v1.Varve.RevokeKey:output_type -> varve.v1.Key
-	19,  // 201: varve.v1.Varve.ListKeys:output_type -> varve.v1.ListKeysResponse
-	21,  // 202: varve.v1.Varve.SetPublic:output_type -> varve.v1.SetPublicResponse
-	14,  // 203: varve.v1.Varve.RotateKey:output_type -> varve.v1.Key
-	24,  // 204: varve.v1.Varve.RotateToken:output_type -> varve.v1.TokenRotation
-	14,  // 205: varve.v1.Varve.CreateShare:output_type -> varve.v1.Key
-	19,  // 206: varve.v1.Varve.ListShares:output_type -> varve.v1.ListKeysResponse
-	14,  // 207: varve.v1.Varve.RevokeShare:output_type -> varve.v1.Key
-	29,  // 208: varve.v1.Varve.PublishSnapshot:output_type -> varve.v1.Publication
-	32,  // 209: varve.v1.Varve.UnpublishSnapshot:output_type -> varve.v1.UnpublishSnapshotResponse
-	34,  // 210: varve.v1.Varve.ListPublications:output_type -> varve.v1.ListPublicationsResponse
-	69,  // 211: varve.v1.Varve.CreateNamespace:output_type -> varve.v1.Namespace
-	69,  // 212: varve.v1.Varve.GetNamespace:output_type -> varve.v1.Namespace
-	73,  // 213: varve.v1.Varve.ListNamespaces:output_type -> varve.v1.ListNamespacesResponse
-	69,  // 214: varve.v1.Varve.UpdateNamespace:output_type -> varve.v1.Namespace
-	76,  // 215: varve.v1.Varve.DeleteNamespace:output_type -> varve.v1.DeleteNamespaceResponse
-	7,   // 216: varve.v1.Varve.Commit:output_type -> varve.v1.Outcome
-	7,   // 217: varve.v1.Varve.Settle:output_type -> varve.v1.Outcome
-	88,  // 218: varve.v1.Varve.Stat:output_type -> varve.v1.StatResponse
-	92,  // 219: varve.v1.Varve.List:output_type -> varve.v1.ListResponse
-	94,  // 220: varve.v1.Varve.ReadFiles:output_type -> varve.v1.ReadFilesResponse
-	102, // 221: varve.v1.Varve.Log:output_type -> varve.v1.LogResponse
-	110, // 222: varve.v1.Varve.Watch:output_type -> varve.v1.WatchResponse
-	113, // 223: varve.v1.Varve.Diff:output_type -> varve.v1.DiffResponse
-	106, // 224: varve.v1.Varve.MeasureHistory:output_type -> varve.v1.MeasureHistoryResponse
-	117, // 225: varve.v1.Varve.FindBlocks:output_type -> varve.v1.FindBlocksResponse
-	126, // 226: varve.v1.Varve.Audit:output_type -> varve.v1.AuditResponse
-	11,  // 227: varve.v1.Varve.ListLost:output_type -> varve.v1.ListLostResponse
-	7,   // 228: varve.v1.Varve.BeginTransaction:output_type -> varve.v1.Outcome
-	7,   // 229: varve.v1.Varve.CommitTransaction:output_type -> varve.v1.Outcome
-	121, // 230: varve.v1.Varve.AbortTransaction:output_type -> varve.v1.AbortTransactionResponse
-	124, // 231: varve.v1.Varve.RenewTransaction:output_type -> varve.v1.Transaction
-	123, // 232: varve.v1.Varve.ListTransactions:output_type -> varve.v1.ListTransactionsResponse
-	7,   // 233: varve.v1.Varve.CreateSnapshot:output_type -> varve.v1.Outcome
-	7,   // 234: varve.v1.Varve.DeleteSnapshot:output_type -> varve.v1.Outcome
-	99,  // 235: varve.v1.Varve.ListSnapshots:output_type -> varve.v1.ListSnapshotsResponse
-	128, // 236: varve.v1.Varve.Feed:output_type -> varve.v1.FeedResponse
-	131, // 237: varve.v1.Varve.FeedKeys:output_type -> varve.v1.UsedKeys
-	7,   // 238: varve.v1.Varve.Import:output_type -> varve.v1.Outcome
-	186, // [186:239] is the sub-list for method output_type
-	133, // [133:186] is the sub-list for method input_type
-	133, // [133:133] is the sub-list for extension type_name
-	133, // [133:133] is the sub-list for extension extendee
-	0,   // [0:133] is the sub-list for field type_name
+	135, // 83: varve.v1.ListTransactionsResponse.ended:type_name -> varve.v1.EndedBranches
+	139, // 84: varve.v1.FeedResponse.versions:type_name -> varve.v1.FeedVersion
+	137, // 85: varve.v1.FeedResponse.deletions:type_name -> varve.v1.Deletions
+	130, // 86: varve.v1.FeedResponse.position:type_name -> varve.v1.FeedPosition
+	129, // 87: varve.v1.FeedResponse.tickets:type_name -> varve.v1.BlockTicket
+	134, // 88: varve.v1.FeedKeysRequest.from:type_name -> varve.v1.KeysPlace
+	133, // 89: varve.v1.UsedKeys.listed:type_name -> varve.v1.UsedKey
+	134, // 90: varve.v1.UsedKeys.next:type_name -> varve.v1.KeysPlace
+	136, // 91: varve.v1.EndedBranches.listed:type_name -> varve.v1.EndedBranch
+	1,   // 92: varve.v1.EndedBranch.role:type_name -> varve.v1.EndedBranch.Role
+	138, // 93: varve.v1.Deletions.listed:type_name -> varve.v1.Deletion
+	2,   // 94: varve.v1.Deletion.scope:type_name -> varve.v1.Deletion.Scope
+	103, // 95: varve.v1.FeedVersion.entry:type_name -> varve.v1.LogEntry
+	140, // 96: varve.v1.FeedVersion.changes:type_name -> varve.v1.FeedChange
+	58,  // 97: varve.v1.FeedVersion.gaps:type_name -> varve.v1.Recovery
+	89,  // 98: varve.v1.FeedChange.file:type_name -> varve.v1.File
+	141, // 99: varve.v1.FeedChange.merge:type_name -> varve.v1.MergeRules
+	148, // 100: varve.v1.Mirror.staged:type_name -> varve.v1.StagedVersion
+	143, // 101: varve.v1.Mirror.following:type_name -> varve.v1.Following
+	144, // 102: varve.v1.Following.contact:type_name -> varve.v1.ImportContact
+	145, // 103: varve.v1.Following.round:type_name -> varve.v1.ImportRound
+	146, // 104: varve.v1.Following.promotion:type_name -> varve.v1.Promotion
+	68,  // 105: varve.v1.ImportRound.limits:type_name -> varve.v1.Settings
+	156, // 106: varve.v1.Promotion.finish:type_name -> varve.v1.ImportFinish
+	4,   // 107: varve.v1.Promotion.error:type_name -> varve.v1.Error
+	103, // 108: varve.v1.StagedVersion.entry:type_name -> varve.v1.LogEntry
+	58,  // 109: varve.v1.StagedVersion.gaps:type_name -> varve.v1.Recovery
+	6,   // 110: varve.v1.ImportRequest.request_id:type_name -> varve.v1.RequestId
+	150, // 111: varve.v1.ImportRequest.versions:type_name -> varve.v1.ImportVersions
+	151, // 112: varve.v1.ImportRequest.begin:type_name -> varve.v1.ImportBegin
+	152, // 113: varve.v1.ImportRequest.part:type_name -> varve.v1.ImportPart
+	154, // 114: varve.v1.ImportRequest.snapshots:type_name -> varve.v1.ImportSnapshots
+	156, // 115: varve.v1.ImportRequest.finish:type_name -> varve.v1.ImportFinish
+	137, // 116: varve.v1.ImportRequest.deletions:type_name -> varve.v1.Deletions
+	153, // 117: varve.v1.ImportRequest.lost:type_name -> varve.v1.ImportLost
+	135, // 118: varve.v1.ImportRequest.ended_branches:type_name -> varve.v1.EndedBranches
+	132, // 119: varve.v1.ImportRequest.used_keys:type_name -> varve.v1.UsedKeys
+	144, // 120: varve.v1.ImportRequest.contact:type_name -> varve.v1.ImportContact
+	145, // 121: varve.v1.ImportRequest.round:type_name -> varve.v1.ImportRound
+	147, // 122: varve.v1.ImportRequest.drop_branches:type_name -> varve.v1.ImportBranchIds
+	146, // 123: varve.v1.ImportRequest.promotion:type_name -> varve.v1.Promotion
+	155, // 124: varve.v1.ImportRequest.kept:type_name -> varve.v1.ImportKept
+	139, // 125: varve.v1.ImportVersions.versions:type_name -> varve.v1.FeedVersion
+	124, // 126: varve.v1.ImportBegin.branch:type_name -> varve.v1.Transaction
+	139, // 127: varve.v1.ImportPart.part:type_name -> varve.v1.FeedVersion
+	90,  // 128: varve.v1.ImportLost.blocks:type_name -> varve.v1.Block
+	100, // 129: varve.v1.ImportSnapshots.snapshots:type_name -> varve.v1.Snapshot
+	104, // 130: varve.v1.ImportKept.listed:type_name -> varve.v1.Kept
+	68,  // 131: varve.v1.ImportFinish.settings:type_name -> varve.v1.Settings
+	161, // 132: varve.v1.Upgrade.nodes:type_name -> varve.v1.NodeBuild
+	160, // 133: varve.v1.Upgrade.left:type_name -> varve.v1.LeftBehind
+	8,   // 134: varve.v1.Varve.Init:input_type -> varve.v1.InitRequest
+	35,  // 135: varve.v1.Varve.Status:input_type -> varve.v1.StatusRequest
+	50,  // 136: varve.v1.Varve.ListNodes:input_type -> varve.v1.ListNodesRequest
+	52,  // 137: varve.v1.Varve.DrainNode:input_type -> varve.v1.DrainNodeRequest
+	53,  // 138: varve.v1.Varve.GetDrain:input_type -> varve.v1.GetDrainRequest
+	55,  // 139: varve.v1.Varve.RemoveNode:input_type -> varve.v1.RemoveNodeRequest
+	63,  // 140: varve.v1.Varve.OkToStop:input_type -> varve.v1.OkToStopRequest
+	65,  // 141: varve.v1.Varve.MaintainNodes:input_type -> varve.v1.MaintainNodesRequest
+	157, // 142: varve.v1.Varve.GetUpgrade:input_type -> varve.v1.GetUpgradeRequest
+	158, // 143: varve.v1.Varve.FinishUpgrade:input_type -> varve.v1.FinishUpgradeRequest
+	59,  // 144: varve.v1.Varve.RecoverNamespace:input_type -> varve.v1.RecoverNamespaceRequest
+	61,  // 145: varve.v1.Varve.RecoverRoot:input_type -> varve.v1.RecoverRootRequest
+	15,  // 146: varve.v1.Varve.CreateKey:input_type -> varve.v1.CreateKeyRequest
+	16,  // 147: varve.v1.Varve.UpdateKey:input_type -> varve.v1.UpdateKeyRequest
+	17,  // 148: varve.v1.Varve.RevokeKey:input_type -> varve.v1.RevokeKeyRequest
+	18,  // 149: varve.v1.Varve.ListKeys:input_type -> varve.v1.ListKeysRequest
+	20,  // 150: varve.v1.Varve.SetPublic:input_type -> varve.v1.SetPublicRequest
+	22,  // 151: varve.v1.Varve.RotateKey:input_type -> varve.v1.RotateKeyRequest
+	23,  // 152: varve.v1.Varve.RotateToken:input_type -> varve.v1.RotateTokenRequest
+	25,  // 153: varve.v1.Varve.CreateShare:input_type -> varve.v1.CreateShareRequest
+	26,  // 154: varve.v1.Varve.ListShares:input_type -> varve.v1.ListSharesRequest
+	27,  // 155: varve.v1.Varve.RevokeShare:input_type -> varve.v1.RevokeShareRequest
+	30,  // 156: varve.v1.Varve.PublishSnapshot:input_type -> varve.v1.PublishSnapshotRequest
+	31,  // 157: varve.v1.Varve.UnpublishSnapshot:input_type -> varve.v1.UnpublishSnapshotRequest
+	33,  // 158: varve.v1.Varve.ListPublications:input_type -> varve.v1.ListPublicationsRequest
+	70,  // 159: varve.v1.Varve.CreateNamespace:input_type -> varve.v1.CreateNamespaceRequest
+	71,  // 160: varve.v1.Varve.GetNamespace:input_type -> varve.v1.GetNamespaceRequest
+	72,  // 161: varve.v1.Varve.ListNamespaces:input_type -> varve.v1.ListNamespacesRequest
+	74,  // 162: varve.v1.Varve.UpdateNamespace:input_type -> varve.v1.UpdateNamespaceRequest
+	75,  // 163: varve.v1.Varve.DeleteNamespace:input_type -> varve.v1.DeleteNamespaceRequest
+	84,  // 164: varve.v1.Varve.Commit:input_type -> varve.v1.CommitRequest
+	86,  // 165: varve.v1.Varve.Settle:input_type -> varve.v1.SettleRequest
+	87,  // 166: varve.v1.Varve.Stat:input_type -> varve.v1.StatRequest
+	91,  // 167: varve.v1.Varve.List:input_type -> varve.v1.ListRequest
+	93,  // 168: varve.v1.Varve.ReadFiles:input_type -> varve.v1.ReadFilesRequest
+	101, // 169: varve.v1.Varve.Log:input_type -> varve.v1.LogRequest
+	109, // 170: varve.v1.Varve.Watch:input_type -> varve.v1.WatchRequest
+	112, // 171: varve.v1.Varve.Diff:input_type -> varve.v1.DiffRequest
+	105, // 172: varve.v1.Varve.MeasureHistory:input_type -> varve.v1.MeasureHistoryRequest
+	116, // 173: varve.v1.Varve.FindBlocks:input_type -> varve.v1.FindBlocksRequest
+	125, // 174: varve.v1.Varve.Audit:input_type -> varve.v1.AuditRequest
+	10,  // 175: varve.v1.Varve.ListLost:input_type -> varve.v1.ListLostRequest
+	118, // 176: varve.v1.Varve.BeginTransaction:input_type -> varve.v1.BeginTransactionRequest
+	119, // 177: varve.v1.Varve.CommitTransaction:input_type -> varve.v1.CommitTransactionRequest
+	120, // 178: varve.v1.Varve.AbortTransaction:input_type -> varve.v1.TransactionRequest
+	120, // 179: varve.v1.Varve.RenewTransaction:input_type -> varve.v1.TransactionRequest
+	122, // 180: varve.v1.Varve.ListTransactions:input_type -> varve.v1.ListTransactionsRequest
+	96,  // 181: varve.v1.Varve.CreateSnapshot:input_type -> varve.v1.CreateSnapshotRequest
+	97,  // 182: varve.v1.Varve.DeleteSnapshot:input_type -> varve.v1.DeleteSnapshotRequest
+	98,  // 183: varve.v1.Varve.ListSnapshots:input_type -> varve.v1.ListSnapshotsRequest
+	127, // 184: varve.v1.Varve.Feed:input_type -> varve.v1.FeedRequest
+	131, // 185: varve.v1.Varve.FeedKeys:input_type -> varve.v1.FeedKeysRequest
+	149, // 186: varve.v1.Varve.Import:input_type -> varve.v1.ImportRequest
+	9,   // 187: varve.v1.Varve.Init:output_type -> varve.v1.InitResponse
+	36,  // 188: varve.v1.Varve.Status:output_type -> varve.v1.StatusResponse
+	51,  // 189: varve.v1.Varve.ListNodes:output_type -> varve.v1.ListNodesResponse
+	49,  // 190: varve.v1.Varve.DrainNode:output_type -> varve.v1.Node
+	54,  // 191: varve.v1.Varve.GetDrain:output_type -> varve.v1.Drain
+	57,  // 192: varve.v1.Varve.RemoveNode:output_type -> varve.v1.RemoveNodeResponse
+	64,  // 193: varve.v1.Varve.OkToStop:output_type -> varve.v1.OkToStopResponse
+	66,  // 194: varve.v1.Varve.MaintainNodes:output_type -> varve.v1.MaintainNodesResponse
+	159, // 195: varve.v1.Varve.GetUpgrade:output_type -> varve.v1.Upgrade
+	159, // 196: varve.v1.Varve.FinishUpgrade:output_type -> varve.v1.Upgrade
+	60,  // 197: varve.v1.Varve.RecoverNamespace:output_type -> varve.v1.RecoverNamespaceResponse
+	62,  // 198: varve.v1.Varve.RecoverRoot:output_type -> varve.v1.RecoverRootResponse
+	14,  // 199: varve.v1.Varve.CreateKey:output_type -> varve.v1.Key
+	14,  // 200: varve.v1.Varve.UpdateKey:output_type -> varve.v1.Key
+	14,  // 201: varve.v1.Varve.RevokeKey:output_type -> varve.v1.Key
+	19,  // 202: varve.v1.Varve.ListKeys:output_type -> varve.v1.ListKeysResponse
+	21,  // 203: varve.v1.Varve.SetPublic:output_type -> varve.v1.SetPublicResponse
+	14,  // 204: varve.v1.Varve.RotateKey:output_type -> varve.v1.Key
+	24,  // 205: varve.v1.Varve.RotateToken:output_type -> varve.v1.TokenRotation
+	14,  // 206: varve.v1.Varve.CreateShare:output_type -> varve.v1.Key
+	19,  // 207: varve.v1.Varve.ListShares:output_type -> varve.v1.ListKeysResponse
+	14,  // 208: varve.v1.Varve.RevokeShare:output_type -> varve.v1.Key
+	29,  // 209: varve.v1.Varve.PublishSnapshot:output_type -> varve.v1.Publication
+	32,  // 210: varve.v1.Varve.UnpublishSnapshot:output_type -> varve.v1.UnpublishSnapshotResponse
+	34,  // 211: varve.v1.Varve.ListPublications:output_type -> varve.v1.ListPublicationsResponse
+	69,  // 212: varve.v1.Varve.CreateNamespace:output_type -> varve.v1.Namespace
+	69,  // 213: varve.v1.Varve.GetNamespace:output_type -> varve.v1.Namespace
+	73,  // 214: varve.v1.Varve.ListNamespaces:output_type -> varve.v1.ListNamespacesResponse
+	69,  // 215: varve.v1.Varve.UpdateNamespace:output_type -> varve.v1.Namespace
+	76,  // 216: varve.v1.Varve.DeleteNamespace:output_type -> varve.v1.DeleteNamespaceResponse
+	7,   // 217: varve.v1.Varve.Commit:output_type -> varve.v1.Outcome
+	7,   // 218: varve.v1.Varve.Settle:output_type -> varve.v1.Outcome
+	88,  // 219: varve.v1.Varve.Stat:output_type -> varve.v1.StatResponse
+	92,  // 220: varve.v1.Varve.List:output_type -> varve.v1.ListResponse
+	94,  // 221: varve.v1.Varve.ReadFiles:output_type -> varve.v1.ReadFilesResponse
+	102, // 222: varve.v1.Varve.Log:output_type -> varve.v1.LogResponse
+	110, // 223: varve.v1.Varve.Watch:output_type -> varve.v1.WatchResponse
+	113, // 224: varve.v1.Varve.Diff:output_type -> varve.v1.DiffResponse
+	106, // 225: varve.v1.Varve.MeasureHistory:output_type -> varve.v1.MeasureHistoryResponse
+	117, // 226: varve.v1.Varve.FindBlocks:output_type -> varve.v1.FindBlocksResponse
+	126, // 227: varve.v1.Varve.Audit:output_type -> varve.v1.AuditResponse
+	11,  // 228: varve.v1.Varve.ListLost:output_type -> varve.v1.ListLostResponse
+	7,   // 229: varve.v1.Varve.BeginTransaction:output_type -> varve.v1.Outcome
+	7,   // 230: varve.v1.Varve.CommitTransaction:output_type -> varve.v1.Outcome
+	121, // 231: varve.v1.Varve.AbortTransaction:output_type -> varve.v1.AbortTransactionResponse
+	124, // 232: varve.v1.Varve.RenewTransaction:output_type -> varve.v1.Transaction
+	123, // 233: varve.v1.Varve.ListTransactions:output_type -> varve.v1.ListTransactionsResponse
+	7,   // 234: varve.v1.Varve.CreateSnapshot:output_type -> varve.v1.Outcome
+	7,   // 235: varve.v1.Varve.DeleteSnapshot:output_type -> varve.v1.Outcome
+	99,  // 236: varve.v1.Varve.ListSnapshots:output_type -> varve.v1.ListSnapshotsResponse
+	128, // 237: varve.v1.Varve.Feed:output_type -> varve.v1.FeedResponse
+	132, // 238: varve.v1.Varve.FeedKeys:output_type -> varve.v1.UsedKeys
+	7,   // 239: varve.v1.Varve.Import:output_type -> varve.v1.Outcome
+	187, // [187:240] is the sub-list for method output_type
+	134, // [134:187] is the sub-list for method input_type
+	134, // [134:134] is the sub-list for extension type_name
+	134, // [134:134] is the sub-list for extension extendee
+	0,   // [0:134] is the sub-list for field type_name
 }
 
 func init() { file_varvepb_varve_proto_init() }
@@ -13868,7 +13955,7 @@ func file_varvepb_varve_proto_init() {
 	file_varvepb_varve_proto_msgTypes[119].OneofWrappers = []any{}
 	file_varvepb_varve_proto_msgTypes[121].OneofWrappers = []any{}
 	file_varvepb_varve_proto_msgTypes[124].OneofWrappers = []any{}
-	file_varvepb_varve_proto_msgTypes[145].OneofWrappers = []any{
+	file_varvepb_varve_proto_msgTypes[146].OneofWrappers = []any{
 		(*ImportRequest_Source)(nil),
 		(*ImportRequest_Versions)(nil),
 		(*ImportRequest_Begin)(nil),
@@ -13892,7 +13979,7 @@ func file_varvepb_varve_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_varvepb_varve_proto_rawDesc), len(file_varvepb_varve_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   165,
+			NumMessages:   166,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
