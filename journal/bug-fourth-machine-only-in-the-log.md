@@ -23,7 +23,8 @@ A group without a set hears from every voter, so one disk that knows is enough. 
 
 **Found in review.** A sponsor at first remembered only that it had once had such a map saved. But a cluster that shrinks to three machines gives its set up, and its next fourth machine
 met the same gap. The sponsor now remembers which machines were saved, and waits again unless four of those are left (`mayHaveGrown`). That was found by reading, and no loss was reproduced.
-A reader also noted that a voter and its successor both count among those that have saved it. That takes a join during a swap on three machines with four meta nodes, and has not been tried.
+A reader also noted two more gaps, which are closed, and of which no loss was reproduced either. Two of four voters were enough, though they might be a voter and its successor; it now takes three.
+And a voter that had no room was remembered as one that had saved the map, so no later join asked it again (`askMajority`).
 
 **Cost.** The first join that a node sponsors waits for one more sync.
 

@@ -69,7 +69,7 @@ func Deposit(ctx context.Context, net *transport.Net, m *cluster.Map) error {
 		if len(unasked) > 0 {
 			peer := cluster.Peer(unasked[0])
 			unasked, asking = unasked[1:], asking+1
-			go func() { saved <- depositAt(ctx, net, m, peer) }()
+			go func() { saved <- saveAt(ctx, net, m, peer) == nil }()
 		}
 	}
 	for range needed {
@@ -152,19 +152,16 @@ func offer(ctx context.Context, net *transport.Net, m *cluster.Map, peer transpo
 
 // Offer reports whether a node has saved the map, or has no room for it.
 func Offer(ctx context.Context, net *transport.Net, m *cluster.Map, peer transport.Peer) bool {
-	if !TellNode(ctx, net, m, peer) {
-		return false
-	}
-	_, err := net.Call(ctx, peer, transport.Control, kindSave, &membershippb.Ping{Epoch: m.Epoch()})
+	err := saveAt(ctx, net, m, peer)
 	return err == nil || errs.QuotesNoRoom(err)
 }
 
-func depositAt(ctx context.Context, net *transport.Net, m *cluster.Map, peer transport.Peer) bool {
+func saveAt(ctx context.Context, net *transport.Net, m *cluster.Map, peer transport.Peer) error {
 	if !TellNode(ctx, net, m, peer) {
-		return false
+		return errs.New(errs.Unavailable, "the node has not taken the map")
 	}
 	_, err := net.Call(ctx, peer, transport.Control, kindSave, &membershippb.Ping{Epoch: m.Epoch()})
-	return err == nil
+	return err
 }
 
 func (m *Member) handleSave(_ transport.Peer, request []byte, reply transport.Reply) {

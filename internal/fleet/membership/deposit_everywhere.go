@@ -19,7 +19,7 @@ func DepositEverywhere(ctx context.Context, net *transport.Net, m *cluster.Map) 
 	var calls sync.WaitGroup
 	for i, node := range members {
 		calls.Go(func() {
-			if !depositAt(ctx, net, m, cluster.Peer(node)) {
+			if saveAt(ctx, net, m, cluster.Peer(node)) != nil {
 				unsaved[i] = node.Name
 			}
 		})

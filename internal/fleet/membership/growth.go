@@ -23,22 +23,41 @@ func (m *Member) saveGrowth(ctx context.Context, current *cluster.Map) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, depositTimeout)
 	defer cancel()
-	voters := current.Root()
-	saved := make(chan bool, len(voters))
-	for _, id := range voters {
-		go func() { saved <- Offer(ctx, m.Net, current, consensus.ReplicaID(id).Peer()) }()
+	saved, err := askMajority(current.Root(), func(voter uint64) error {
+		return saveAt(ctx, m.Net, current, consensus.ReplicaID(voter).Peer())
+	})
+	if saved {
+		m.savedMachines.Store(&machines)
 	}
-	needed := quorum.Majority(len(voters) - 1) // While one voter replaces another, the two share a vote.
+	return err
+}
+
+// askMajority has the voters save a map, and reports whether a majority has. While one voter replaces another that takes three
+// of the four, since two might be that pair, of which only one stays.
+//
+// A voter that has no room is done without, because more machines are the way out of a full cluster. But it has saved nothing,
+// so the next machine that joins must have it asked again.
+func askMajority(voters []uint64, save func(voter uint64) error) (saved bool, err error) {
+	answers := make(chan error, len(voters))
+	for _, voter := range voters {
+		go func() { answers <- save(voter) }()
+	}
+	saves, excuses := 0, 0
 	for range voters {
-		if <-saved {
-			needed--
+		answer := <-answers
+		if answer == nil {
+			saves++
+		} else if errs.QuotesNoRoom(answer) {
+			excuses++
 		}
-		if needed == 0 {
-			m.savedMachines.Store(&machines)
-			return nil
+		if saves == quorum.Majority(len(voters)) {
+			return true, nil
 		}
 	}
-	return errs.New(errs.Unavailable, "too few of the root's voters have saved the join yet")
+	if saves+excuses < quorum.Majority(len(voters)) {
+		return false, errs.New(errs.Unavailable, "too few of the root's voters have saved the join yet")
+	}
+	return false, nil
 }
 
 // mayHaveGrown reports whether there are machines enough for notaries, and some map since the saved one may have had too few.

@@ -1,8 +1,11 @@
 package membership
 
 import (
+	"errors"
+	"syscall"
 	"testing"
 
+	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 )
 
@@ -26,6 +29,27 @@ func TestEachFourthMachineWaitsForTheVotersToSaveItAndNoOtherDoes(t *testing.T) 
 	} {
 		if got := mayHaveGrown(c.saved, c.now); got != c.waits {
 			t.Errorf("%s waits: %v", name, got)
+		}
+	}
+}
+
+func TestAFourthMachineNeedsAMajorityWhicheverVoterLeavesAndNoRoomIsNoSave(t *testing.T) {
+	silent, full := errors.New("no answer"), errs.From(syscall.ENOSPC, errs.Unavailable)
+	for name, c := range map[string]struct {
+		answers         []error
+		admitted, saved bool
+	}{
+		"two of three":                  {[]error{nil, silent, nil}, true, true},
+		"one of three":                  {[]error{nil, silent, silent}, false, false},
+		"a voter and its successor":     {[]error{silent, silent, nil, nil}, false, false},
+		"three of four":                 {[]error{nil, silent, nil, nil}, true, true},
+		"one, and one that has no room": {[]error{full, silent, nil}, true, false},
+		"two, and one that has no room": {[]error{full, nil, nil}, true, true},
+	} {
+		voters := []uint64{0, 1, 2, 3}[:len(c.answers)]
+		saved, err := askMajority(voters, func(voter uint64) error { return c.answers[voter] })
+		if saved != c.saved || (err == nil) != c.admitted {
+			t.Errorf("with %s it counts as saved: %v, and the error is %v", name, saved, err)
 		}
 	}
 }
