@@ -21,6 +21,8 @@ const (
 	rowsBytes       = 256 << 10
 	// Rows of largeRowsBytes take seconds to send, for which they are frozen on the disk.
 	largeRowsBytes = 64 << 20
+	// A backup is not compressed. So until a leader has seen otherwise, it takes the rows to have had this small a part of its bytes.
+	leastRowsShare = 8
 
 	// A node sends so many bases at once: of those that only save room, of those without which a keeper has nothing,
 	// and of those for which a snapshot waits.
@@ -37,7 +39,21 @@ const (
 
 // outgrown reports whether a new base is due, or would be with so many times the entries.
 func (c *remoteCopy) outgrown(times int64) bool {
-	return c.outdated || c.held.GetUnreadable() || times*c.held.GetEntryBytes() > c.dueBytes()+leastEntryBytes
+	return c.outdated || c.held.GetUnreadable() || c.hasShrunk(times) || times*c.held.GetEntryBytes() > c.dueBytes()+leastEntryBytes
+}
+
+func (c *remoteCopy) heldBytes() int64 { return c.held.GetBaseBytes() + c.held.GetEntryBytes() }
+
+// hasShrunk reports whether a large backup is mostly of rows that have gone, as after thinning. No entries need follow that, so
+// their bytes would never make a base due. Each such base is of at most half the rows of the last.
+func (c *remoteCopy) hasShrunk(times int64) bool {
+	mostRowsBytes := c.mostRowsBytes
+	if !c.based {
+		mostRowsBytes = max(mostRowsBytes, c.heldBytes()/leastRowsShare)
+	}
+	// A keeper for which a base is due within a tenth gets it along with the other.
+	halfBytes := min(mostRowsBytes, c.heldBytes()) / 2
+	return c.heldBytes() >= largeRowsBytes && c.rowsBytes > 0 && c.rowsBytes < halfBytes+(times-1)*halfBytes/10
 }
 
 // dueBytes is how much the entries may take. A large namespace goes by what a new base would take, and not by the old one. If it
@@ -54,13 +70,13 @@ func (c *remoteCopy) dueBytes() int64 {
 // measure says how large a group's rows are, but spares one that has little in its backup the cost of asking.
 func (s *Source) measure(g *group) {
 	mayBeDue := slices.ContainsFunc(g.copies, func(c *remoteCopy) bool {
-		return c.needsBase() || c.held.GetEntryBytes() > leastEntryBytes/2 || c.outdated
+		return c.needsBase() || c.held.GetEntryBytes() > leastEntryBytes/2 || c.outdated || c.heldBytes() >= largeRowsBytes
 	})
 	if mayBeDue && time.Since(g.measuredAt) >= s.Every {
 		g.rowsBytes, g.measuredAt = s.replicas.RowsBytes(g.id), time.Now()
 	}
 	for _, c := range g.copies {
-		c.rowsBytes = g.rowsBytes
+		c.rowsBytes, c.mostRowsBytes = g.rowsBytes, max(c.mostRowsBytes, g.rowsBytes)
 	}
 }
 
@@ -249,6 +265,8 @@ func (s *Source) sendBase(g *group, c *remoteCopy, o outlet) {
 		c.basing, c.baseFailed = false, failure
 		if failure != nil {
 			c.baseAfter = time.Now().Add(min(restFactor*time.Since(began), callTimeout) + s.Every/2)
+		} else {
+			c.based, c.mostRowsBytes = true, c.rowsBytes
 		}
 		c.doubt()
 		s.schedule(g)

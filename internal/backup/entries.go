@@ -38,8 +38,9 @@ type remoteCopy struct {
 	failed, baseFailed *backuppb.Holding
 	basing             bool
 	baseAfter          time.Time
-	// rowsBytes is that of its group.
-	rowsBytes int64
+	// rowsBytes is that of its group. mostRowsBytes is the most that it has been since this node sent the base, or else since it leads.
+	rowsBytes, mostRowsBytes int64
+	based                    bool
 }
 
 func (c *remoteCopy) doubt() { c.sure, c.doubts = false, c.doubts+1 }

@@ -22,8 +22,28 @@ func TestANewBaseOfALargeNamespaceIsDueOnlyIfItWouldSaveRoom(t *testing.T) {
 		"it has just had one":      {100 * gib, gib, gib, false},
 		"it is small, as its base": {1 << 20, 6 << 20, 3 << 20, true},
 	} {
-		kept := remoteCopy{held: &backuppb.Holding{BaseBytes: c.baseBytes, EntryBytes: c.entryBytes}, rowsBytes: c.rowsBytes}
+		kept := remoteCopy{held: &backuppb.Holding{BaseBytes: c.baseBytes, EntryBytes: c.entryBytes}, rowsBytes: c.rowsBytes, based: true}
 		if kept.outgrown(1) != c.due {
+			t.Errorf("if %s, one is due: %v", name, !c.due)
+		}
+	}
+}
+
+func TestABackupIsSentAnewOnceItsRowsHaveHalvedThoughNoEntriesFollow(t *testing.T) {
+	const gib = 1 << 30
+	for name, c := range map[string]struct {
+		kept remoteCopy
+		due  bool
+	}{
+		"its rows have halved":                    {remoteCopy{rowsBytes: 30 * gib, mostRowsBytes: 70 * gib}, true},
+		"they have lost a third":                  {remoteCopy{rowsBytes: 46 * gib, mostRowsBytes: 70 * gib}, false},
+		"they halved, and are still about as big": {remoteCopy{rowsBytes: 90 * gib, mostRowsBytes: 200 * gib}, false},
+		"a new leader finds them far smaller":     {remoteCopy{rowsBytes: gib, mostRowsBytes: gib}, true},
+		"they were as small for its base":         {remoteCopy{rowsBytes: gib, mostRowsBytes: gib, based: true}, false},
+		"they could not be measured":              {remoteCopy{mostRowsBytes: 70 * gib}, false},
+	} {
+		c.kept.held = &backuppb.Holding{BaseBytes: 100 * gib, EntryBytes: gib}
+		if c.kept.outgrown(1) != c.due {
 			t.Errorf("if %s, one is due: %v", name, !c.due)
 		}
 	}
