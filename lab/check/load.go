@@ -100,7 +100,8 @@ func mixed(plain int, lastingRest, expiringRest time.Duration) Load {
 		{Name: "copied", Protection: "replicated", Rest: lastingRest, Jobs: lasting},
 		{Name: "five", Protection: "auto", Replicas: 5, Rest: lastingRest, Jobs: lasting},
 		{Name: "counted", Protection: "auto", KeepVersions: 12, Rest: expiringRest, Jobs: brief},
-		{Name: "aged", Protection: "erasure", KeepVersions: 2, KeepFor: 700 * time.Millisecond, Thins: true, Rest: expiringRest, Jobs: brief},
+		{Name: "aged", Protection: "erasure", KeepVersions: 2, KeepFor: 700 * time.Millisecond, Rest: expiringRest, Jobs: brief},
+		{Name: "thinned", Protection: "erasure", KeepVersions: 2, KeepFor: 700 * time.Millisecond, Thins: true, Rest: expiringRest, Jobs: brief},
 	}}
 }
 
