@@ -23,6 +23,6 @@ transactions until 211,000 were open, each with a staged file. None was refused.
 158 ms, with no refusal; this was one run, and the machine was too busy for a control. A `put` of 80 MiB took 1.0 s, `txn ls` 3.9 s, and the audit was clean.
 The three replicas' processes had grown from about 150 MiB to between 880 and 1,010, with 128 MiB for their tables, and the others to 200.
 
-**Left as it is.** A recovery ends all transactions in one entry. A job that abandons over 63 a second with the default life still runs out of
-places; `workloads/years.json` does after 29 minutes. Each base keeps the files that it has, so a namespace with a short retention keeps nearly an hour
+**Left as it is.** A recovery ends all transactions in one entry. `workloads/years.json` abandons 130 a second, and used those places up after
+29 minutes. So there are now 655,360, of which one access key gets 570,000: an hour at 158 a second, and up to 700 MB on each replica. Each base keeps the files that it has, so a namespace with a short retention keeps nearly an hour
 of history.

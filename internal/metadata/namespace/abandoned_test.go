@@ -57,7 +57,7 @@ func heapBytes() int64 {
 // workloads/hot.json abandons 52 transactions a second, and a gateway gives each an hour unless it is told otherwise.
 func TestAJobThatAbandonsTransactionsCanGoOnBeginningThem(t *testing.T) {
 	if testing.Short() {
-		t.Skip("it applies 600,000 entries")
+		t.Skip("it applies a million entries")
 	}
 	const abandoned, everyMs = 190_000, 15
 	b := newRig(t)

@@ -12,8 +12,8 @@ import (
 // This file shares out the places for leases, transactions and holds among access keys (docs/design/commit.md#admission).
 
 const (
-	// Places leave room for all that a job at 10,000 commits a second abandons in an hour, if it abandons one in 200 (journal 390).
-	Places = 1 << 18
+	// Places leave room for all that one job abandons in an hour, if it abandons one in 200 of 30,000 commits a second (journal 390).
+	Places = 640 << 10
 	// PlacesBelowLevelThree were used up by such a job in four minutes.
 	PlacesBelowLevelThree = 16384
 	// Transactions cannot take the last leases, which publishes and upkeep need.

@@ -22,7 +22,7 @@ func (d *demand) takeAll(t *testing.T, holder string, readOnly bool) int {
 	return d.own
 }
 
-// The tests that fill a namespace's places with real entries do so at level 2, which has a sixteenth as many.
+// The tests that fill a namespace's places with real entries do so at level 2, which has a fortieth as many.
 func TestKeysShareThePlacesOfLevelThreeAsTheyDoThoseBelow(t *testing.T) {
 	const times = Places / PlacesBelowLevelThree
 	for _, c := range []struct {
