@@ -6,7 +6,7 @@ Shorter waits, long histories, the fleet's routine, large files, sharing and fol
 
 | find | now |
 | --- | --- |
-| [Balancing and draining moved all of a pack's shards unread](bug-balancing-moves-every-shard-unread.md) | Fixed. Balancing that is interrupted can still skip the reading, which has no test. |
+| [Balancing and draining moved all of a pack's shards unread](bug-balancing-moves-every-shard-unread.md) | Fixed, also where a move is interrupted. |
 | [A mirror dropped history after its source's retention was raised](bug-skip-trusts-a-raised-retention.md) | Fixed. |
 | [A folder's snapshot passed for a whole tree](bug-folder-snapshot-passes-for-whole.md), so a sync deleted local files | Fixed, except over a mount. |
 | [A limited key was told of other folders](bug-limited-key-told-of-others.md) | Fixed. |

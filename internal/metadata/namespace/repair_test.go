@@ -127,6 +127,30 @@ func TestAReplacementMustSuitTheShardsThatStay(t *testing.T) {
 	}
 }
 
+func TestAMoveIsRefusedIfAnotherShardHasChangedSinceItsSenderLooked(t *testing.T) {
+	for name, change := range map[string]func(*rig){
+		"replaced": func(b *rig) { b.replace(b.packOf("a"), 1, 10) },
+		"reported": func(b *rig) { b.report(b.packOf("a"), 1) },
+	} {
+		b := newRig(t)
+		b.apply(b.request(nine(), put("a", "x")))
+		move := func(seen *blockpb.Pack) (refusal string) {
+			b.serial++
+			shard := &blockpb.Shard{Node: 11, Incarnation: 1, Replacement: &blockpb.PackId{Lease: b.lease, Writer: 2, Number: b.serial}}
+			replacement := &pb.Replacement{Pack: seen.Id, Old: seen.Shards[2:3], New: []*blockpb.Shard{shard}, SeenShards: blocks.ShardsDigest(seen)}
+			return b.apply(&pb.Command{Op: &pb.Command_Repair{Repair: &pb.Repair{Replacements: []*pb.Replacement{replacement}}}}).RefusedReplacements[0]
+		}
+		before := b.packOf("a")
+		change(b)
+		if move(before) == "" {
+			t.Errorf("a move has entered, though it counted on a shard that has been %s", name)
+		}
+		if refusal := move(b.packOf("a")); refusal != "" {
+			t.Errorf("a move that knows of the shard that was %s is refused: %s", name, refusal)
+		}
+	}
+}
+
 func TestDrainingAndCrowdingAreNeedsOfWholePacks(t *testing.T) {
 	b := newRig(t)
 	for _, node := range []uint32{10, 11, 12, 7, 8} {

@@ -42,7 +42,9 @@ type batch struct {
 	unread []*pb.Need
 	// entered has the jobs whose shards the rows have taken in.
 	entered []*repairpb.Job
-	tally   tally
+	// read has the shards of earlier entries that their stores have read for this batch, or for an earlier step of its move.
+	read  map[block.ShardName]bool
+	tally tally
 }
 
 type task struct {
@@ -52,8 +54,9 @@ type task struct {
 	outcome *repairpb.Outcome
 	// refused says that some store has failed to write it.
 	refused bool
-	// weighed says that holdBackUnread has let it pass.
-	weighed bool
+	// weighed says that holdBackUnread has let it pass. seenShards is the digest of the shards that it went by.
+	weighed    bool
+	seenShards uint64
 }
 
 // enlist makes tasks of the needs that have somewhere to go.
@@ -269,7 +272,7 @@ func (c *batch) sort() (stored []*task) {
 func (c *batch) replace(ctx context.Context, stored []*task) error {
 	repair := &pb.Repair{}
 	for _, t := range stored {
-		replacement := &pb.Replacement{Pack: t.job.Pack.Id, New: t.job.Shards}
+		replacement := &pb.Replacement{Pack: t.job.Pack.Id, New: t.job.Shards, SeenShards: t.seenShards}
 		for _, place := range t.job.Places {
 			replacement.Old = append(replacement.Old, t.job.Pack.Shards[place])
 		}

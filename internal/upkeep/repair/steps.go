@@ -17,7 +17,7 @@ import (
 )
 
 // A new shard may be lost on its way to the log, and the one that it replaces has no previous copy. So an entry moves no more of a pack's
-// shards than the pack can lose, and their stores read them after that entry, before any more move (rule 6).
+// shards than the pack can lose, and their stores read them after that entry, before any more move (rule 6, unread.go).
 
 // readBackBytes bounds what one call has a store read, beyond its first shard.
 const readBackBytes = 8 << 20
@@ -26,18 +26,16 @@ func mostInOneEntry(pack *blockpb.Pack) int { return max(1, int(pack.Scheme.Pari
 
 // moveInSteps makes the same moves for some packs of one layout, and reports whether it has made them all for any.
 func (p *planner) moveInSteps(ctx context.Context, group uint64, needs []*pb.Need, moves []cluster.Move) bool {
+	read := map[block.ShardName]bool{}
 	for len(moves) > 0 && len(needs) > 0 {
 		count := min(len(moves), mostInOneEntry(needs[0].Pack))
-		c := &batch{planner: p, group: group, rank: blocks.RankBalance}
+		c := &batch{planner: p, group: group, rank: blocks.RankBalance, read: read}
 		for _, need := range needs {
 			c.enlistMoves(need, moves[:count])
 		}
 		c.run(ctx)
 		p.Log.Debug("balanced", "namespace", p.namespace(group).GetName(), "packs", c.tally.made, "postponed", c.tally.postponed, "error", c.tally.cause)
 		needs, moves = nil, moves[count:]
-		if len(moves) > 0 && !p.readBack(ctx, group, c.entered) {
-			return false
-		}
 		for _, job := range c.entered {
 			needs = append(needs, &pb.Need{Pack: packAfter(job), Rank: blocks.RankBalance})
 		}

@@ -18,17 +18,14 @@ import (
 func jobFor(m *cluster.Map, need *pb.Need, usable func(node uint32) bool) (*repairpb.Job, error) {
 	places := need.Shards
 	stores, err := storesFor(m, need, places, usable)
-	most := mostInOneEntry(need.Pack)
-	if need.Lost {
-		most = len(places)
-	}
-	if err != nil && len(places) > 1 || len(places) > most {
+	inOneEntry := func(places []uint32) bool { return need.Lost || canSpare(m, need.Pack, places, nil) }
+	if err != nil && len(places) > 1 || !inOneEntry(places) {
 		whole := stores
 		places, stores = nil, nil
 		for _, place := range need.Shards {
 			more := append(slices.Clone(places), place)
 			found, err := storesFor(m, need, more, usable)
-			if err == nil && len(more) <= most {
+			if err == nil && inOneEntry(more) {
 				places, stores = more, found
 			}
 		}
@@ -57,8 +54,7 @@ func newJob(m *cluster.Map, pack *blockpb.Pack, places []uint32, stores []*clust
 func mayUseKeptRoom(rank uint32) bool { return !ofOutage(rank) && rank < blocks.RankShare }
 
 func canBeCopied(m *cluster.Map, shard *blockpb.Shard) bool {
-	node := m.Node(shard.Node)
-	return shard.Hash != 0 && !shard.Faulty && node.GetIncarnation() == shard.Incarnation && !node.GetDown() && !node.GetStoreDead()
+	return shard.Hash != 0 && !missing(m, shard)
 }
 
 func storesFor(m *cluster.Map, need *pb.Need, places []uint32, usable func(node uint32) bool) ([]*clusterpb.Node, error) {

@@ -4,8 +4,11 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
@@ -52,6 +55,10 @@ func (s *Step) replace(replacement *pb.Replacement) error {
 		}
 		after[places[i]] = replacement.New[i]
 	}
+	overtaken := replacement.SeenShards != 0 && replacement.SeenShards != ShardsDigest(pack)
+	if overtaken && s.Header.Level >= level.Three {
+		return errors.New("another shard has been replaced or reported meanwhile")
+	}
 	bytes := uint64(block.ShardBytes(pack.Scheme, int(pack.Size)) * len(places))
 	if err := s.checkLease(id, bytes); err != nil {
 		return err
@@ -80,6 +87,17 @@ func (s *Step) replace(replacement *pb.Replacement) error {
 	s.unname(flatten(nil, pack.Id, dropped), flatten(nil, pack.Id, after))
 	s.resumeStagedCommit(pack.Id)
 	return nil
+}
+
+// ShardsDigest changes whenever one of a pack's shards is replaced or reported. It is never 0.
+func ShardsDigest(pack *blockpb.Pack) uint64 {
+	var sound []byte
+	for _, shard := range pack.Shards {
+		if !shard.Faulty {
+			sound = block.NameOf(0, pack, shard).Append(sound)
+		}
+	}
+	return max(1, xxh3.Hash(sound))
 }
 
 func wellFormedReplacement(replacement *pb.Replacement) bool {
