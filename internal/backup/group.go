@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -15,6 +16,8 @@ const (
 	// quietRounds is how long a follower that lacks a mark waits before it asks.
 	quietRounds = 3
 	maxGoals    = 64
+	// The root has answered within defaultStandInAfter, unless it is down.
+	defaultStandInAfter = 3 * time.Second
 )
 
 // group is a source's state for one namespace.
@@ -30,6 +33,8 @@ type group struct {
 	leads bool
 	// cites says that its leader has yet to show a snapshot. That waits for two keepers, where two work.
 	cites bool
+	// citingSince is when a snapshot began to wait, or the mark last rose. It is zero if none waits.
+	citingSince time.Time
 	// asked says that a follower wants the mark.
 	asked bool
 	// noting and changing say that an entry is on its way to its log, or a change to the root. After one has failed, neither is tried in this round.
@@ -132,6 +137,11 @@ func (s *Source) lead(m *cluster.Map, g *group, status consensus.Status) (settle
 	before, _ := s.marks.of(g.id)
 	logged, _ := s.replicas.Logged(g.id)
 	g.cites = logged.SnapshotsIndex > max(logged.BackedUp, before.Made)
+	if !g.cites {
+		g.citingSince = time.Time{}
+	} else if g.citingSince.IsZero() {
+		g.citingSince = time.Now()
+	}
 	s.feedAll(m, g, record)
 	s.considerBase(g)
 
@@ -146,6 +156,9 @@ func (s *Source) lead(m *cluster.Map, g *group, status consensus.Status) (settle
 		g.unmet = append(g.unmet, goal{g.goal, time.Now()})
 	}
 	rises := s.marks.raise(g.id, s.reached(m, g, record))
+	if rises {
+		g.citingSince = time.Time{}
+	}
 	if mark, _ := s.marks.of(g.id); rises || g.asked && mark != (Mark{}) {
 		for _, replica := range slices.Concat(status.Voters, status.Learners) {
 			if replica != status.Self {
@@ -159,7 +172,8 @@ func (s *Source) lead(m *cluster.Map, g *group, status consensus.Status) (settle
 }
 
 func (s *Source) feedAll(m *cluster.Map, g *group, record *clusterpb.Keepers) {
-	g.choose(m, s.placements.of(m, g.id), record)
+	patient := g.cites && time.Since(g.citingSince) < cmp.Or(s.StandInAfter, defaultStandInAfter)
+	g.choose(m, s.placements.of(m, g.id), record, patient)
 	for _, c := range g.copies {
 		s.feed(g, c)
 	}
@@ -216,7 +230,7 @@ func (g *group) shown(m *cluster.Map, record *clusterpb.Keepers) uint64 {
 // choose takes the preferred keepers that are up, and further candidates until one works, or two for a snapshot.
 // It takes none that the root does not list.
 // Earlier keepers stay until one of those has a base, so that a move stalls nothing.
-func (g *group) choose(m *cluster.Map, candidates []*clusterpb.Node, record *clusterpb.Keepers) {
+func (g *group) choose(m *cluster.Map, candidates []*clusterpb.Node, record *clusterpb.Keepers, patient bool) {
 	var chosen []*remoteCopy
 	lacking := 1
 	if g.cites {
@@ -227,6 +241,9 @@ func (g *group) choose(m *cluster.Map, candidates []*clusterpb.Node, record *clu
 		return up(node) && slices.Contains(record.Current, cluster.DiskNumber(cluster.Peer(node)))
 	}
 	for i, node := range candidates {
+		if i == preferredKeepers && patient && onlyMaintenanceIsLacking(candidates[:i], chosen) {
+			break
+		}
 		if counts(node) && (i < preferredKeepers || lacking > 0) {
 			chosen = append(chosen, g.copyOn(node))
 			if chosen[len(chosen)-1].failure() == nil {
@@ -242,6 +259,16 @@ func (g *group) choose(m *cluster.Map, candidates []*clusterpb.Node, record *clu
 		}
 	}
 	g.copies = chosen
+}
+
+// onlyMaintenanceIsLacking reports whether one of the preferred keepers works, and the other does too or is in maintenance. That one will be
+// back long before a stand-in had a large namespace's base, for which a snapshot would wait. So the root's record takes its place.
+func onlyMaintenanceIsLacking(preferred []*clusterpb.Node, chosen []*remoteCopy) bool {
+	works := func(node *clusterpb.Node) bool {
+		return slices.ContainsFunc(chosen, func(c *remoteCopy) bool { return c.peer == cluster.Peer(node) && c.failure() == nil })
+	}
+	failed := func(node *clusterpb.Node) bool { return !works(node) && !cluster.InMaintenance(node) }
+	return slices.ContainsFunc(preferred, works) && !slices.ContainsFunc(preferred, failed)
 }
 
 func (g *group) copyOn(node *clusterpb.Node) *remoteCopy {

@@ -174,6 +174,8 @@ func (d *disk) GetDiskUsage(string) (usage vfs.DiskUsage, _ error) {
 // rig has the namespace's replicas on nodes 1 to 3, and keepers on the rest. Those tidy and scrub only when a test says.
 type rig struct {
 	*history
+	standInAfter time.Duration
+
 	t                *testing.T
 	mesh             *transporttest.Mesh
 	maps             *cluster.Cache
@@ -188,12 +190,15 @@ type rig struct {
 	ranked []uint32
 }
 
-func newRig(t *testing.T) *rig {
+func newRig(t *testing.T) *rig { return newRigWaiting(t, time.Hour) }
+
+func newRigWaiting(t *testing.T, standInAfter time.Duration) *rig {
 	t.Parallel()
 	r := &rig{
 		history: &history{rows: state{}, applied: 1, compacted: 1, log: map[uint64][]byte{}},
 		t:       t, mesh: transporttest.New(t, nodes), maps: cluster.NewCache(), keepers: map[uint32]*Keeper{}, disks: map[uint32]*disk{},
 	}
+	r.standInAfter = standInAfter
 	first := &clusterpb.Delta{Epoch: 1, Namespaces: []*clusterpb.Namespace{{Id: tiles, Name: "tiles", Epoch: 1, ReplicaSet: &clusterpb.ReplicaSet{}}}}
 	record := &clusterpb.Keepers{}
 	first.Namespaces[0].Keepers = record
@@ -226,7 +231,9 @@ func (r *rig) losePower(node uint32) {
 }
 
 func (r *rig) startSource(node uint32) *Source {
-	s := NewSource(SourceConfig{Net: r.mesh.Net(node), Maps: r.maps, Log: slog.New(slog.DiscardHandler), Every: round, RecheckEvery: time.Hour})
+	s := NewSource(SourceConfig{
+		Net: r.mesh.Net(node), Maps: r.maps, Log: slog.New(slog.DiscardHandler), Every: round, RecheckEvery: time.Hour, StandInAfter: r.standInAfter,
+	})
 	ctx, stop := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() { s.Run(ctx, replicaOf{r, node}) })

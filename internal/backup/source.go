@@ -43,6 +43,8 @@ type SourceConfig struct {
 	Log  *slog.Logger
 	// Every is how often entries are sent. Once in RecheckEvery, the keepers of idle namespaces are asked what they hold.
 	Every, RecheckEvery time.Duration
+	// StandInAfter is how long a snapshot waits for the root, before a keeper in maintenance gets a stand-in after all. Zero means the default.
+	StandInAfter time.Duration
 }
 
 // Source is a meta node's part: it backs up the namespaces that it leads, and hears how far the others are.

@@ -3,10 +3,14 @@ package store
 import (
 	"cmp"
 	"sync/atomic"
+	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/background"
 	"github.com/tidewater-imaging/varve/internal/base/block"
 )
+
+// longestRecountRest is how long a store waits at most before it tries again to add up its shards.
+const longestRecountRest = time.Minute
 
 // claim says how far into a disk's last room a shard may go.
 type claim uint8
@@ -65,6 +69,25 @@ func (h *holdings) keptBytes() int64 {
 		return (*keep)(h.staying())
 	}
 	return 0
+}
+
+// learnHoldings counts until that succeeds. A store that does not know what it holds keeps too little room for repair, and balancing takes it for empty.
+func (x *index) learnHoldings() {
+	for rest := roomPoll; ; rest = min(2*rest, longestRecountRest) {
+		err := x.countHoldings()
+		if err == nil {
+			return
+		}
+		x.disk.log.Warn("could not add up the store's shards", "dir", x.disk.dir, "error", err)
+		if x.disk.failure() != nil {
+			return // It has no room until its next start.
+		}
+		select {
+		case <-x.disk.closing:
+			return
+		case <-time.After(rest):
+		}
+	}
 }
 
 // countHoldings adds up the index as it is at one moment, while edits go on and count themselves. No start waits for it.

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -125,6 +126,29 @@ func TestAfterACrashWhatWasWrittenSinceTheVerifiedPointIsReadOnce(t *testing.T) 
 	reads.Store(0)
 	if lacking := r.lackingNow(later + 10); !slices.Equal(lacking, []int{later + 1}) || reads.Load() > 2 {
 		t.Fatalf("once all are verified it lacks %v, and has read %d times", lacking, reads.Load())
+	}
+}
+
+func TestAStoreThatCannotReadItsIndexAtFirstAddsUpItsShardsLater(t *testing.T) {
+	disk := newFaultFS()
+	r := newRig(t, disk)
+	must(t, r.put(0, small))
+	must(t, r.put(1, large))
+	must(t, r.store.index.flushAndForget())
+	r = r.restartCold()
+	holdings := &r.store.disk.holdings
+	holdings.counted.Store(false)
+	holdings.held.Store(0)
+	var failures atomic.Int32
+	disk.before(func(o op) error {
+		if o.is("read", ".sst") && failures.Add(1) <= 2 {
+			return syscall.EIO
+		}
+		return nil
+	})
+	r.store.index.learnHoldings()
+	if room := r.store.Room(); failures.Load() <= 2 || room.HeldBytes != small+large || room.CapacityBytes == 0 {
+		t.Errorf("after %d reads of its index it reports %+v", failures.Load(), room)
 	}
 }
 

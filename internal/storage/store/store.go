@@ -139,11 +139,7 @@ func openOnDisk(c Config) (*Store, error) {
 		s.verified.doubting, s.verified.point = true, 0
 	}
 	s.tidier = startTidier(s.disk, s.index, s.appender, cmp.Or(c.TidyEvery, defaultTidyEvery))
-	s.busy.Go(func() {
-		if err := s.index.countHoldings(); err != nil {
-			s.disk.log.Warn("could not add up the store's shards", "dir", s.disk.dir, "error", err)
-		}
-	})
+	s.busy.Go(s.index.learnHoldings)
 	return s, nil
 }
 
