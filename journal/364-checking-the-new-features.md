@@ -29,6 +29,5 @@ Shorter waits, long histories, the fleet's routine, large files, sharing and fol
 ## Leads that have no test
 
 - `years.json` stalled for 15 s after three minutes with the default life of transactions, and `hot.json` after four. That is when level 2's places run out, so the cluster's level should be checked first.
-- A store whose index cannot be read while it adds up its shards does not try again, so its room is unknown until it restarts.
 - Backups do not shrink after thinning.
 - Several tests of consensus now run at level 3 alone, and the mixed load no longer checks a plain `--keep-for`.

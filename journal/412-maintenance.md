@@ -16,7 +16,7 @@ A pause of all repair, as Ceph's `noout`, would have been simpler. But a disk th
 | a large commit whose pack is short | Upkeep mends that pack at once, as before. |
 | a repeated or late request | It names the epoch that it saw, and the record has that of its last change. |
 | a name that is used again, a new disk | The new incarnation is in no maintenance. |
-| backups and notaries | A keeper or a notary that is down is replaced as usual, since snapshots and commits wait for those. So a keeper's restart can cost a new base of the backup. |
+| backups and notaries | A notary that is down is replaced as usual, since commits wait for it and it holds only notes. A keeper gets no stand-in while the other works: a snapshot would have waited for that one's base. The root records the snapshot instead, as it does where one keeper is left. If that takes over 3 s, a stand-in is taken after all. A keeper that the log has outrun meanwhile still needs a new base. |
 | limited access keys | It is for operators alone. |
 | a mixed cluster | It is refused below level 3, so the upgrade from 120cca21 cannot use it. |
 | expiry, quotas, mirrors, a full disk | Nothing. |
