@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidewater-imaging/varve/client"
+	"github.com/tidewater-imaging/varve/internal/base/machine"
 	"github.com/tidewater-imaging/varve/internal/mirror"
 	"github.com/tidewater-imaging/varve/internal/node"
 )
@@ -40,6 +41,7 @@ func startNode(t *testing.T) site {
 	go func() {
 		ended <- node.Run(ctx, node.Config{
 			FS: s.disk, Dir: "/node", Name: "n1", Listener: listener, Advertise: s.address, SmallCluster: 1, MaxLogBytes: 4 << 20,
+			SharesProcess: true, TableMemoryBytes: machine.TableMemoryBytes(1),
 			Log: slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})),
 		})
 	}()

@@ -106,8 +106,8 @@ type Config struct {
 	Listener net.Listener
 	Dial     membership.Dial
 	// SharesProcess says that the process is not this node's alone, so the node neither limits its memory nor reports on it.
-	// That lets many nodes run in one process; no gain was measured. It is off because a real node must bound its memory.
-	// Turn it on only in tests and in the simulation (journal 36).
+	// That lets many nodes run in one process, where it saves much collecting of garbage. It is off because a real node must bound its memory.
+	// Turn it on only in tests and in the simulation (journals 36 and 450).
 	SharesProcess bool
 	// NoBackup has this node back no namespace up. That saves a few µs a commit. It is off because a namespace that loses all its
 	// replicas is then gone. Turn it on only in tests of what a recovery does without a backup, and on every node (journal 221).

@@ -55,10 +55,8 @@ func TestABlankNodeSaysWhatToDoAndIsFoundedOnce(t *testing.T) {
 	must(t, err)
 	s.expectInit(p, errs.Conflict)
 	_, metrics := s.request("GET", p, "/metrics")
-	for _, line := range []string{"\nprocess_cpu_seconds_total ", "\nprocess_resident_memory_bytes ", "\nvarve_elections_total 2\n"} {
-		if !strings.Contains(metrics, line) {
-			t.Errorf("the metrics lack %q", line)
-		}
+	if line := "\nvarve_elections_total 2\n"; !strings.Contains(metrics, line) {
+		t.Errorf("the metrics lack %q", line)
 	}
 	must(t, p.stop())
 	p = s.start(p.Config)

@@ -98,7 +98,7 @@ func (y *yard) start(t testing.TB, config node.Config) *process {
 	p := &process{Config: config, ended: make(chan struct{})}
 	go func() {
 		defer close(p.ended)
-		p.err = node.Run(ctx, config)
+		p.err = node.Run(ctx, inThisProcess(config))
 	}()
 	p.stop = func() error {
 		cancel()

@@ -20,6 +20,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidewater-imaging/varve/client"
+	"github.com/tidewater-imaging/varve/internal/base/machine"
+	"github.com/tidewater-imaging/varve/internal/base/pulse"
 	"github.com/tidewater-imaging/varve/internal/fleet/membership"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
@@ -95,6 +97,15 @@ func blank(name, zone string, join ...string) node.Config {
 	}
 }
 
+// inThisProcess keeps a node from tuning the runtime for itself. Each would lay its own ballast, and hold the whole process to one
+// node's limit of memory, so that a few clusters would have it collect garbage without a pause (journal 450).
+func inThisProcess(config node.Config) node.Config {
+	config.SharesProcess = true
+	config.TableMemoryBytes = cmp.Or(config.TableMemoryBytes, machine.TableMemoryBytes(1))
+	pulse.Begin() // As on a real node, periodic work falls due together.
+	return config
+}
+
 // forgottenFirst leaves the site before its port is free. Else another test's node could get the port, and this site's calls.
 type forgottenFirst struct {
 	net.Listener
@@ -126,7 +137,7 @@ func (s *site) start(config node.Config) *process {
 	ctx, cancel := context.WithCancel(context.Background())
 	go func() {
 		defer close(p.ended)
-		p.err = node.Run(ctx, config)
+		p.err = node.Run(ctx, inThisProcess(config))
 		config.Log.Info("ended", "error", p.err)
 		forget()
 	}()
