@@ -11,7 +11,7 @@ install = @tool=.tools/$(notdir $(firstword $(subst @, ,$(1)))); \
 	go version -m $$tool 2>/dev/null | awk '$$1 == "mod" { print $$3 }' | grep -qxF $(lastword $(subst @, ,$(1))) || \
 	{ echo go install $(1); GOBIN="$(CURDIR)/.tools" go install $(1); }
 
-.PHONY: test test-build shiftable-build race-build test-tools old-builds test-namespace test-histories test-lab test-packages test-race test-faults test-clusters
+.PHONY: test tested-programs test-build shiftable-build test-tools old-builds test-namespace test-histories test-lab test-packages test-race test-faults test-clusters
 .PHONY: build quick faults promise-check fuzz simulate mutants ordeal model seeds soak bench scale-bench peers lint alerts proto profile reference demo clean
 
 VERSION ?= $(shell git describe --tags --always --dirty 2>/dev/null)
@@ -29,12 +29,12 @@ quick:
 	go test -parallel 8 -skip "^($$(grep '^Test' scripts/slow-tests.txt | paste -sd '|' -))$$" $(QUICK_PACKAGES)
 	$(MAKE) --no-print-directory simulate SEEDS=4
 
-# Each stage is a target that also runs alone. Those with ~ look at no clock, and so make do with the time that the others leave.
-# The others must not starve each other, nor meet the compilers (journals 19, 72, 286 and 353). Spin comes first, and brings a C compiler.
+# Each stage is a target that also runs alone. Those of the first step do not depend on the machine's speed, and use all of its cores.
+# The rest have limits in real time, so nothing heavy runs beside them (journals 353 and 450). Spin comes first, and brings a C compiler.
 test:
 	scripts/need-spin.sh && scripts/need-etcd.sh
-	scripts/stages.sh '~build' '~lint' '~model' '~old-builds' '~shiftable-build' '~test-namespace' '~test-histories' '~test-lab' \
-		test-build+race-build test-packages+test-tools test-race test-faults+test-clusters
+	scripts/stages.sh 'test-race+~test-namespace+~test-histories+~test-lab+~model+~lint+~build+~test-build+~shiftable-build+~old-builds+~test-tools' \
+		test-packages test-faults+test-clusters
 
 CORES = $(shell nproc)
 # No time-out of `go test` is to end a sound run on a slow host. It is there for the stacks of one that hangs.
@@ -48,14 +48,11 @@ TIMED = $(call but,./...,./test/... $(NAMESPACE) $(LAB))
 RACING = $(call but,./...,./test/... $(NAMESPACE))
 
 test-build:
-	$(TEST) -run '^$$' $(TIMED) >/dev/null
+	go list -test -export $(TIMED) >/dev/null
 
 # It fills the build cache for the tests that move a node's clock, which would each compile everything beside running clusters.
 shiftable-build:
 	mkdir -p bin/_shiftable && go run ./lab/processes/shiftable bin/_shiftable
-
-race-build:
-	$(TEST) -run '^$$' -race $(RACING) >/dev/null
 
 test-tools: alerts
 	scripts/need-python.sh test/s3/testdata/requirements.txt
@@ -79,14 +76,21 @@ test-histories:
 test-lab:
 	$(TEST) $(LAB)
 
-IN_PARTS = scripts/in-parts.sh $$((2 + $(CORES) / 4))
-test-packages:
-	$(IN_PARTS) '-timeout $(TEST_TIMEOUT) -parallel 8' $(TIMED)
+# Each process of the command line's tests would build the programs anew, so they are given them.
+tested-programs:
+	go build -o bin/_tested/ ./cmd/...
 
-# The detector's shadow memory for hundreds of in-memory disks at once stalls a whole process for seconds (journal 19).
-# Its clusters need several cores each, and starve each other if as many parts run at once as without it.
-test-race:
-	scripts/in-memory.sh scripts/in-parts.sh $$((2 + $(CORES) / 8)) '-race -timeout $(TEST_TIMEOUT) -parallel 4' $(RACING)
+IN_PARTS = env VARVE_TEST_BIN="$(CURDIR)/bin/_tested" scripts/in-parts.sh
+test-packages: tested-programs
+	$(IN_PARTS) $$((2 + $(CORES) / 4)) 40 '' '-test.timeout $(TEST_TIMEOUT) -test.parallel 8' $(or $(ONLY),$(TIMED))
+
+# Here a process's clock slows down while it computes (lab/simulation/toolchain), so each test has a process to itself.
+# Few threads, and shadow memory that is cleared rather than mapped anew, save a quarter of the CPU (journal 450).
+# ONLY names packages, here and for test-packages.
+test-race: tested-programs
+	mkdir -p bin/_race && go run ./lab/simulation/toolchain/race-overlay bin/_race
+	TEST_ENV='GOMAXPROCS=4 GORACE=clear_shadow_mmap_threshold=4194304,atexit_sleep_ms=0' scripts/in-memory.sh $(IN_PARTS) $$((2 * $(CORES))) 1 \
+		'-race -overlay $(CURDIR)/bin/_race/overlay.json' '-test.timeout $(TEST_TIMEOUT) -test.parallel 4' $(or $(ONLY),$(RACING))
 
 # The runs under load and random faults keep their data on the real disk, whose syncs take time.
 FAULTS = ./test/promises ./test/faults

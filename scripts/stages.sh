@@ -1,9 +1,9 @@
 #!/usr/bin/env bash
 # Runs make targets in turn, goes on after a failure, and ends with each one's times and every failure.
-# Targets that are joined by + run side by side. One that begins with ~ runs beside all that follow, on the time that they leave.
-# A small machine has no cores or memory for either, and takes every target in turn.
+# Targets that are joined by + run side by side. One that begins with ~ has only the time that the others leave.
+# A small machine has no cores or memory for that, and takes every target in turn.
 #
-#   scripts/stages.sh '~model' build+lint test-packages
+#   scripts/stages.sh 'test-race+~model' test-packages
 set -uo pipefail
 
 logs=$(mktemp -d)
@@ -34,6 +34,7 @@ for step in "$@"; do
 			stage "${target#\~}"
 		elif [[ $target == \~* ]]; then
 			stage "${target#\~}" $spare &
+			side_by_side+=($!)
 		else
 			stage "$target" &
 			side_by_side+=($!)
@@ -43,7 +44,6 @@ for step in "$@"; do
 		wait "$started"
 	done
 done
-wait
 
 printf '\n%-23s %6s %6s %6s\n' "stage (in seconds)" began took CPU
 sort -n -k 3 "$logs/summary"

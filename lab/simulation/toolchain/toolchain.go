@@ -3,6 +3,8 @@
 //
 // It promises a program with one thread, in which the clock, the order of goroutines and all randomness follow from
 // a seed; or an error that names the line of this Go which is not as expected.
+//
+// In the same way it gives the tests under the race detector a clock that allows for the detector's slowness.
 package toolchain
 
 import (
@@ -87,16 +89,7 @@ type overlay struct{ Replace map[string]string }
 // Build writes the program into dir, and returns its path. It must be called from within Varve's source.
 // extra is empty, or names a file as for `go build -overlay`, with changes to that source.
 func Build(ctx context.Context, dir, extra string) (string, error) {
-	root, err := goTool(ctx, "env", "GOROOT")
-	if err != nil {
-		return "", err
-	}
-	sources, err := patch(filepath.Join(root, "src"), edits())
-	if err != nil {
-		return "", err
-	}
-	sources[filepath.Join(root, "src", "runtime", "simulation.go")] = scheduler
-	description, err := writeOverlay(dir, sources, extra)
+	description, err := runtimeOverlay(ctx, dir, edits(), scheduler, extra)
 	if err != nil {
 		return "", err
 	}
@@ -104,6 +97,20 @@ func Build(ctx context.Context, dir, extra string) (string, error) {
 	// Without the paths, two checkouts of one commit build the same program.
 	_, err = goTool(ctx, "build", "-tags", "faketime,poison", "-trimpath", "-buildvcs=false", "-overlay", description, "-o", binary, program)
 	return binary, err
+}
+
+// runtimeOverlay writes an overlay that edits Go's sources and adds one file to its runtime, and returns its path.
+func runtimeOverlay(ctx context.Context, dir string, edits []edit, added, extra string) (string, error) {
+	root, err := goTool(ctx, "env", "GOROOT")
+	if err != nil {
+		return "", err
+	}
+	sources, err := patch(filepath.Join(root, "src"), edits)
+	if err != nil {
+		return "", err
+	}
+	sources[filepath.Join(root, "src", "runtime", "simulation.go")] = added
+	return writeOverlay(dir, sources, extra)
 }
 
 // patch returns the edited sources by their paths.
