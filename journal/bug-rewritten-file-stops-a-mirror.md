@@ -14,5 +14,9 @@ Found by: the author (a model) of [the fix for written branches](bug-mirror-neve
 
 **Test.** `TestAMirrorEndsBesideSmallFilesOfABranchThatAreAlwaysRewritten`.
 
-**Still open.** A file of over 1 MiB, or more than 4 MiB of small ones in a page. The source would have to hold a branch's blocks for a reader, and serve them by hash; that was not built.
-`TestAMirrorEndsBesideALargeFileOfABranchThatIsAlwaysRewritten` expects it.
+**Large files** still stopped it: one of over 1 MiB, or more than 4 MiB of small ones in a page. From level 3 on, the page has a ticket for each block in place of its bytes.
+That is the block's place, sealed with a key from the token, so any gateway takes it and no caller can make one up. The mirror uses it only once the file has read otherwise than
+it was listed. A hold in the log would be surer, but would have a reader pin rows by the thousand at each pass. To remember the places at the gateway would fail behind a load balancer.
+
+A ticket works until the shards are erased, which follows the end of their lease, and a page has at most 16,384. Beyond either, the file is left to the next pass as before.
+The test is `TestAMirrorEndsBesideALargeFileOfABranchThatIsAlwaysRewritten`.

@@ -234,6 +234,10 @@ func (sh *shipper) fetchRange(ctx context.Context, p *piece) (err error) {
 	options := client.ReadOptions{Offset: int64(p.offset), Length: int64(p.block.Size), Large: p.block.Size > client.MaxBatchedBytes}
 	p.data, _, err = sh.From.Read(sh.source.bind(ctx), file, options)
 	if sh.replaced != nil && (metChange(err) || errs.Is(err, errs.Invalid) || err == nil && fmt.Sprintf("%x", sha256.Sum256(p.data)) != p.block.Sha256) {
+		p.data = sh.fresh.redeem(ctx, sh.source, p.block.Sha256)
+		if p.data != nil {
+			return nil
+		}
 		return sh.checkReplaced(ctx, p.file)
 	}
 	if sh.branch != "" && errs.Is(err, errs.Invalid) {

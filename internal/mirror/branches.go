@@ -111,7 +111,7 @@ func (t *transfer) followSince(ctx context.Context, branch *pb.Transaction, sinc
 
 // followBranch gives what has been written since a moment. It returns its first page, and whether all pages show the branch as it was then.
 func (s *site) followBranch(ctx context.Context, branch *pb.Transaction, since uint64, fresh *freshBlocks, give sink) (first *pb.FeedResponse, steady bool, _ error) {
-	request := &pb.FeedRequest{Namespace: s.name, After: branch.Base, SkipTo: branch.Ref, WrittenAfter: &since}
+	request := &pb.FeedRequest{Namespace: s.name, After: branch.Base, SkipTo: branch.Ref, WrittenAfter: &since, WithTickets: s.givesTickets}
 	for steady = true; ; {
 		page, err := ask[pb.FeedResponse](ctx, s, "Feed", request)
 		if err != nil {
@@ -122,7 +122,7 @@ func (s *site) followBranch(ctx context.Context, branch *pb.Transaction, since u
 		if request.From == "" {
 			first = page
 		}
-		fresh.add(page.FreshBlocks)
+		fresh.add(page)
 		request.From, steady = page.Versions[0].Next, steady && page.LastWritten <= first.AsOf
 		if err := give(page.Versions[0]); err != nil || request.From == "" {
 			return first, steady, err

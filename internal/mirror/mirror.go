@@ -160,6 +160,7 @@ func (j *job) open(ctx context.Context) (mirror *pb.Namespace, _ error) {
 	}
 	j.source.id, j.sourceIsUnfinished = source.Id, source.Mirror != nil
 	j.source.takesLabels = source.ClusterLevel > 0 // Until the mirror is found, nothing that is read is imported.
+	j.source.givesTickets = source.ClusterLevel > 0
 	if err := j.checkLevels(ctx, source); err != nil {
 		return nil, err
 	}

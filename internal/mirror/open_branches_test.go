@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"github.com/tidewater-imaging/varve/client"
-	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/internal/mirror"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -65,19 +64,22 @@ func mirrorBesideRewrites(t *testing.T, repeats int) (to site, _ error) {
 	return to, err
 }
 
-func TestAMirrorEndsBesideSmallFilesOfABranchThatAreAlwaysRewritten(t *testing.T) {
-	to, err := mirrorBesideRewrites(t, 3*blockBytes/8)
+func wantOneMomentBesideRewrites(t *testing.T, repeats int) {
+	to, err := mirrorBesideRewrites(t, repeats)
 	must(t, err)
 	a, _, err := to.Read(t.Context(), at("busy", "a"), client.ReadOptions{})
 	must(t, err)
 	b, _, err := to.Read(t.Context(), at("busy", "b"), client.ReadOptions{})
-	if must(t, err); len(a) != 3*blockBytes || string(b) != "with "+string(a) {
+	if must(t, err); len(a) != 8*repeats || string(b) != "with "+string(a) {
 		t.Errorf("the files are of different moments: %.20q and %.20q", a, b)
 	}
 	to.wantClean()
 }
 
+func TestAMirrorEndsBesideSmallFilesOfABranchThatAreAlwaysRewritten(t *testing.T) {
+	wantOneMomentBesideRewrites(t, 3*blockBytes/8)
+}
+
 func TestAMirrorEndsBesideALargeFileOfABranchThatIsAlwaysRewritten(t *testing.T) {
-	_, err := mirrorBesideRewrites(t, 1<<20/8+1)
-	knownbug.Expect(t, "rewritten-file-stops-a-mirror", err != nil && strings.Contains(err.Error(), "keeps changing"), "the mirror is not finished until the branch's writer pauses")
+	wantOneMomentBesideRewrites(t, 1<<20/8+1)
 }

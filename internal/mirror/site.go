@@ -25,6 +25,8 @@ type site struct {
 	blame string
 	// takesLabels is set if both clusters are at level 3. An older gateway would refuse the word, and an older mirror drop them.
 	takesLabels bool
+	// givesTickets is set if this one is.
+	givesTickets bool
 }
 
 // bind keeps requests to this very namespace. The other side's may have the same name, so the two share no such context.

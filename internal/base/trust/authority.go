@@ -124,6 +124,9 @@ func (a *Authority) PEM() []byte {
 	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: a.certificate.Raw})
 }
 
+// SealingKey is for what one gateway gives to a client, and another must know again.
+func (a *Authority) SealingKey() []byte { return derive(a.generations, "seals") }
+
 // Secret returns the secret that goes with an access key, whether or not there is such a key.
 func (a *Authority) Secret(accessKey string) string { return a.SecretAt(accessKey, 0) }
 

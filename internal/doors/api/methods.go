@@ -69,7 +69,7 @@ func (d *door) listMethods(f *admin.Fleet, s *salvage.Salvage) map[string]endpoi
 		"Diff":           inView(d.diff, diffReader),
 		"ListSnapshots":  inView(d.listSnapshots, snapshotsReader),
 		"FeedKeys":       method(g.Reads.FeedKeys, reader),
-		"Feed":           method(g.Reads.Feed, reader),
+		"Feed":           method(d.feed, reader),
 		"Watch":          inView(d.watch, watcher),
 		"ListLost":       inView(lostInView(listLost), someFolderReader),
 		"ListNamespaces": inView(d.listNamespaces, keyHolder),

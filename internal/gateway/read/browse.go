@@ -129,7 +129,7 @@ func (rd *Reader) Feed(ctx context.Context, r *varvepb.FeedRequest) (*varvepb.Fe
 	if names.IsTransaction(r.SkipTo) {
 		return nil, errs.New(errs.Invalid, "a transaction is in no feed until it commits")
 	}
-	if r.BackedUp {
+	if r.BackedUp || r.WithTickets {
 		if err := rd.namespaces.CheckLevel(level.Three, "a mirror that follows"); err != nil {
 			return nil, err
 		}
@@ -140,6 +140,9 @@ func (rd *Reader) Feed(ctx context.Context, r *varvepb.FeedRequest) (*varvepb.Fe
 	}
 	answer, err := rd.askAdmitted(ctx, ns, &pb.Query{Op: &pb.Query_Feed{Feed: r}})
 	page := cmp.Or(answer.GetFeed(), &varvepb.FeedResponse{})
+	if err == nil && r.WithTickets {
+		return withTickets(page, answer.Places), nil
+	}
 	if err == nil && len(answer.Places) > 0 {
 		page.FreshBlocks, err = rd.readBlocks(ctx, ns, answer.Places)
 	}

@@ -24,6 +24,8 @@ type feedPage struct {
 	rows           *tables.Reader
 	changes, bytes int
 	writtenAfter   *uint64
+	// withTickets is set if the gateway will read no block now, and so can be told of many, and of large ones.
+	withTickets bool
 	// blocks is nil below level 2, which tells no block's protection.
 	blocks *blocks.Cache
 }
@@ -64,6 +66,7 @@ func (q query) readFeed(asked *varvepb.FeedRequest) (*varvepb.FeedResponse, erro
 	}
 	if asked != nil && asked.WrittenAfter != nil {
 		page.writtenAfter, page.AsOf = asked.WrittenAfter, h.Applied
+		page.withTickets = asked.WithTickets && h.Level >= level.Three
 		q.header = h.CloneVT()
 		q.header.Mirror = nil // Its importer compares what it has brought.
 	}
@@ -141,10 +144,12 @@ func (q query) feedSkipping(page *feedPage, after uint64, from, ref string) erro
 	return err
 }
 
-// placesOfFresh lets the gateway read small files as the page has them. A writer may replace each sooner than the reader could ask.
+// placesOfFresh lets the gateway read files as the page has them. A writer may replace each sooner than the reader could ask.
 func (p *feedPage) placesOfFresh(part *varvepb.FeedVersion) (places []*blockpb.Place) {
-	const mostFileBytes, mostPlaces = 1 << 20, 1000
-	left := uint64(4 * mostFileBytes)
+	mostFileBytes, left, mostPlaces := uint64(1<<20), uint64(4<<20), 1000
+	if p.withTickets {
+		mostFileBytes, left, mostPlaces = schema.Never, schema.Never, 16_384
+	}
 	for _, change := range part.Changes {
 		if change.File.Size > min(left, mostFileBytes) || len(places)+len(change.File.Blocks) > mostPlaces {
 			continue
