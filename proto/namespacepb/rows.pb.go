@@ -2091,7 +2091,9 @@ type Pin struct {
 	// Those of them that are the base of a transaction which can write.
 	Bases uint64 `protobuf:"varint,2,opt,name=bases,proto3" json:"bases,omitempty"`
 	// A copy without its changes, since the version's own row expires.
-	Version       *Version `protobuf:"bytes,3,opt,name=version,proto3" json:"version,omitempty"`
+	Version *Version `protobuf:"bytes,3,opt,name=version,proto3" json:"version,omitempty"`
+	// Only of a folder that came to a mirror without its version: the ended lease whose intents are all its files.
+	Layer         uint64 `protobuf:"varint,260,opt,name=layer,proto3" json:"layer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2145,6 +2147,13 @@ func (x *Pin) GetVersion() *Version {
 		return x.Version
 	}
 	return nil
+}
+
+func (x *Pin) GetLayer() uint64 {
+	if x != nil {
+		return x.Layer
+	}
+	return 0
 }
 
 // FolderPin keeps the files that one folder has at a version.
@@ -2768,6 +2777,8 @@ type Transaction struct {
 	Maker string `protobuf:"bytes,198,opt,name=maker,proto3" json:"maker,omitempty"`
 	// The folders' snapshots that it holds or that its jobs read. A hold of one has that first, and nothing in `pinned`.
 	PinnedFolders []*FolderPin `protobuf:"bytes,121,rep,name=pinned_folders,json=pinnedFolders,proto3" json:"pinned_folders,omitempty"`
+	// From level 3 on, in a mirror: its intents are to be the files of this folder, and it makes no version.
+	LayerOf       *FolderPin `protobuf:"bytes,260,opt,name=layer_of,json=layerOf,proto3" json:"layer_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3099,6 +3110,13 @@ func (x *Transaction) GetMaker() string {
 func (x *Transaction) GetPinnedFolders() []*FolderPin {
 	if x != nil {
 		return x.PinnedFolders
+	}
+	return nil
+}
+
+func (x *Transaction) GetLayerOf() *FolderPin {
+	if x != nil {
+		return x.LayerOf
 	}
 	return nil
 }
@@ -4628,11 +4646,12 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\x11committed_unix_ms\x18\x04 \x01(\x03R\x0fcommittedUnixMs\x12\x17\n" +
 	"\x06labels\x18\xc3\x01 \x03(\tR\x06labels\x12$\n" +
 	"\rchanged_index\x18\xfa\x01 \x01(\x04R\fchangedIndex\x12\x16\n" +
-	"\x06folder\x18x \x01(\tR\x06folder\"e\n" +
+	"\x06folder\x18x \x01(\tR\x06folder\"|\n" +
 	"\x03Pin\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x04R\x05count\x12\x14\n" +
 	"\x05bases\x18\x02 \x01(\x04R\x05bases\x122\n" +
-	"\aversion\x18\x03 \x01(\v2\x18.varve.namespace.VersionR\aversion\"=\n" +
+	"\aversion\x18\x03 \x01(\v2\x18.varve.namespace.VersionR\aversion\x12\x15\n" +
+	"\x05layer\x18\x84\x02 \x01(\x04R\x05layer\"=\n" +
 	"\tFolderPin\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06folder\x18\x02 \x01(\tR\x06folder\"N\n" +
@@ -4670,7 +4689,7 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\x0ffor_transaction\x18\n" +
 	" \x01(\x04R\x0eforTransaction\x12\x17\n" +
 	"\x06holder\x18\x86\x03 \x01(\tR\x06holder\x12\x1b\n" +
-	"\buncapped\x18\xa0\x01 \x01(\bR\buncapped\"\x85\r\n" +
+	"\buncapped\x18\xa0\x01 \x01(\bR\buncapped\"\xbd\r\n" +
 	"\vTransaction\x12\x10\n" +
 	"\x03ref\x18\x01 \x01(\tR\x03ref\x125\n" +
 	"\x04kind\x18\x02 \x01(\x0e2!.varve.namespace.Transaction.KindR\x04kind\x12\x12\n" +
@@ -4717,7 +4736,8 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\rbrought_as_of\x18\xc4\x01 \x01(\x04R\vbroughtAsOf\x12&\n" +
 	"\x0epartly_brought\x18\xc7\x01 \x01(\bR\rpartlyBrought\x12\x15\n" +
 	"\x05maker\x18\xc6\x01 \x01(\tR\x05maker\x12A\n" +
-	"\x0epinned_folders\x18y \x03(\v2\x1a.varve.namespace.FolderPinR\rpinnedFolders\"<\n" +
+	"\x0epinned_folders\x18y \x03(\v2\x1a.varve.namespace.FolderPinR\rpinnedFolders\x126\n" +
+	"\blayer_of\x18\x84\x02 \x01(\v2\x1a.varve.namespace.FolderPinR\alayerOf\"<\n" +
 	"\x04Kind\x12\r\n" +
 	"\tKIND_LONG\x10\x00\x12\x11\n" +
 	"\rKIND_IMPLICIT\x10\x01\x12\x12\n" +
@@ -4943,25 +4963,26 @@ var file_namespacepb_rows_proto_depIdxs = []int32{
 	27, // 31: varve.namespace.Transaction.repeat:type_name -> varve.namespace.Repeat
 	28, // 32: varve.namespace.Transaction.refusals:type_name -> varve.namespace.Refusals
 	17, // 33: varve.namespace.Transaction.pinned_folders:type_name -> varve.namespace.FolderPin
-	28, // 34: varve.namespace.Repeat.awaited:type_name -> varve.namespace.Refusals
-	29, // 35: varve.namespace.Refusals.listed:type_name -> varve.namespace.RefusedWrite
-	31, // 36: varve.namespace.Sources.listed:type_name -> varve.namespace.Source
-	53, // 37: varve.namespace.Job.change:type_name -> varve.v1.Change
-	33, // 38: varve.namespace.Job.waiter:type_name -> varve.namespace.Waiter
-	54, // 39: varve.namespace.Waiter.request:type_name -> varve.v1.RequestId
-	53, // 40: varve.namespace.Waiter.change:type_name -> varve.v1.Change
-	5,  // 41: varve.namespace.Intent.file:type_name -> varve.namespace.File
-	50, // 42: varve.namespace.TransactionOutcome.error:type_name -> varve.v1.Error
-	55, // 43: varve.namespace.TransactionOutcome.completed:type_name -> varve.namespace.Completion
-	39, // 44: varve.namespace.Key.attempt:type_name -> varve.namespace.Attempt
-	28, // 45: varve.namespace.Key.refusals:type_name -> varve.namespace.Refusals
-	40, // 46: varve.namespace.Attempt.turn:type_name -> varve.namespace.Turn
-	56, // 47: varve.namespace.Gap.recovery:type_name -> varve.v1.Recovery
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	17, // 34: varve.namespace.Transaction.layer_of:type_name -> varve.namespace.FolderPin
+	28, // 35: varve.namespace.Repeat.awaited:type_name -> varve.namespace.Refusals
+	29, // 36: varve.namespace.Refusals.listed:type_name -> varve.namespace.RefusedWrite
+	31, // 37: varve.namespace.Sources.listed:type_name -> varve.namespace.Source
+	53, // 38: varve.namespace.Job.change:type_name -> varve.v1.Change
+	33, // 39: varve.namespace.Job.waiter:type_name -> varve.namespace.Waiter
+	54, // 40: varve.namespace.Waiter.request:type_name -> varve.v1.RequestId
+	53, // 41: varve.namespace.Waiter.change:type_name -> varve.v1.Change
+	5,  // 42: varve.namespace.Intent.file:type_name -> varve.namespace.File
+	50, // 43: varve.namespace.TransactionOutcome.error:type_name -> varve.v1.Error
+	55, // 44: varve.namespace.TransactionOutcome.completed:type_name -> varve.namespace.Completion
+	39, // 45: varve.namespace.Key.attempt:type_name -> varve.namespace.Attempt
+	28, // 46: varve.namespace.Key.refusals:type_name -> varve.namespace.Refusals
+	40, // 47: varve.namespace.Attempt.turn:type_name -> varve.namespace.Turn
+	56, // 48: varve.namespace.Gap.recovery:type_name -> varve.v1.Recovery
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_namespacepb_rows_proto_init() }

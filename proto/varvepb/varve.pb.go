@@ -9690,7 +9690,9 @@ type FeedRequest struct {
 	// With `written_after`: the page has `tickets` in place of `fresh_blocks`. This and the next are invalid below level 3.
 	WithTickets bool `protobuf:"varint,260,opt,name=with_tickets,json=withTickets,proto3" json:"with_tickets,omitempty"`
 	// Gives instead that ticket's block, in `fresh_blocks`. That is empty if its bytes have been collected since.
-	Ticket        []byte `protobuf:"bytes,261,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	Ticket []byte `protobuf:"bytes,261,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	// Lets `skip_to` be a folder's snapshot, with no `after`. The page then has that folder's files, and is no whole version.
+	OfFolder      bool `protobuf:"varint,262,opt,name=of_folder,json=ofFolder,proto3" json:"of_folder,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -9807,6 +9809,13 @@ func (x *FeedRequest) GetTicket() []byte {
 		return x.Ticket
 	}
 	return nil
+}
+
+func (x *FeedRequest) GetOfFolder() bool {
+	if x != nil {
+		return x.OfFolder
+	}
+	return false
 }
 
 type FeedResponse struct {
@@ -11771,7 +11780,9 @@ type ImportPart struct {
 	// From level 2 on, in place of a part: a feed's, of the moment that the branch now shows.
 	BranchSums []byte `protobuf:"bytes,603,opt,name=branch_sums,json=branchSums,proto3" json:"branch_sums,omitempty"`
 	// With that, in a mirror that follows: that moment.
-	AsOf          uint64 `protobuf:"varint,195,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
+	AsOf uint64 `protobuf:"varint,195,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
+	// From level 3 on: the part has files of this snapshot of a folder, whose version the mirror lacks. Its transaction then reads as that.
+	OfFolder      *Snapshot `protobuf:"bytes,260,opt,name=of_folder,json=ofFolder,proto3" json:"of_folder,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -11841,6 +11852,13 @@ func (x *ImportPart) GetAsOf() uint64 {
 	return 0
 }
 
+func (x *ImportPart) GetOfFolder() *Snapshot {
+	if x != nil {
+		return x.OfFolder
+	}
+	return nil
+}
+
 // ImportLost has a transaction hold blocks that the source has lost for good. Files may then name them, and are damaged until those bytes are uploaded.
 type ImportLost struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -11898,7 +11916,9 @@ func (x *ImportLost) GetBlocks() []*Block {
 type ImportSnapshots struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// At most 1,000.
-	Snapshots     []*Snapshot `protobuf:"bytes,1,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
+	Snapshots []*Snapshot `protobuf:"bytes,1,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
+	// For a single snapshot of a folder: the transaction that has all its files, which ends.
+	Transaction   string `protobuf:"bytes,260,opt,name=transaction,proto3" json:"transaction,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -11938,6 +11958,13 @@ func (x *ImportSnapshots) GetSnapshots() []*Snapshot {
 		return x.Snapshots
 	}
 	return nil
+}
+
+func (x *ImportSnapshots) GetTransaction() string {
+	if x != nil {
+		return x.Transaction
+	}
+	return ""
 }
 
 // ImportKept names versions that the mirror has, and that thinning keeps at the source. Their age counts from the import.
@@ -13209,7 +13236,7 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"shardBytes\x12%\n" +
 	"\x0emissing_shards\x18\v \x01(\x04R\rmissingShards\x12%\n" +
 	"\x0egarbage_shards\x18\f \x01(\x04R\rgarbageShards\x12#\n" +
-	"\rgarbage_bytes\x18\r \x01(\x04R\fgarbageBytes\"\x90\x03\n" +
+	"\rgarbage_bytes\x18\r \x01(\x04R\fgarbageBytes\"\xae\x03\n" +
 	"\vFeedRequest\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x12\n" +
@@ -13222,7 +13249,8 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\ftakes_labels\x18\xc3\x01 \x01(\bR\vtakesLabels\x12\x1c\n" +
 	"\tbacked_up\x18\xc4\x01 \x01(\bR\bbackedUp\x12\"\n" +
 	"\fwith_tickets\x18\x84\x02 \x01(\bR\vwithTickets\x12\x17\n" +
-	"\x06ticket\x18\x85\x02 \x01(\fR\x06ticketB\x10\n" +
+	"\x06ticket\x18\x85\x02 \x01(\fR\x06ticket\x12\x1c\n" +
+	"\tof_folder\x18\x86\x02 \x01(\bR\bofFolderB\x10\n" +
 	"\x0e_written_after\"\xdc\x02\n" +
 	"\fFeedResponse\x121\n" +
 	"\bversions\x18\x01 \x03(\v2\x15.varve.v1.FeedVersionR\bversions\x122\n" +
@@ -13376,7 +13404,7 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\x0eImportVersions\x121\n" +
 	"\bversions\x18\x01 \x03(\v2\x15.varve.v1.FeedVersionR\bversions\"<\n" +
 	"\vImportBegin\x12-\n" +
-	"\x06branch\x18\x01 \x01(\v2\x15.varve.v1.TransactionR\x06branch\"\xae\x01\n" +
+	"\x06branch\x18\x01 \x01(\v2\x15.varve.v1.TransactionR\x06branch\"\xe0\x01\n" +
 	"\n" +
 	"ImportPart\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\tR\vtransaction\x12\x1b\n" +
@@ -13384,13 +13412,15 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\x04part\x18\x03 \x01(\v2\x15.varve.v1.FeedVersionR\x04part\x12 \n" +
 	"\vbranch_sums\x18\xdb\x04 \x01(\fR\n" +
 	"branchSums\x12\x14\n" +
-	"\x05as_of\x18\xc3\x01 \x01(\x04R\x04asOf\"W\n" +
+	"\x05as_of\x18\xc3\x01 \x01(\x04R\x04asOf\x120\n" +
+	"\tof_folder\x18\x84\x02 \x01(\v2\x12.varve.v1.SnapshotR\bofFolder\"W\n" +
 	"\n" +
 	"ImportLost\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\tR\vtransaction\x12'\n" +
-	"\x06blocks\x18\x02 \x03(\v2\x0f.varve.v1.BlockR\x06blocks\"C\n" +
+	"\x06blocks\x18\x02 \x03(\v2\x0f.varve.v1.BlockR\x06blocks\"f\n" +
 	"\x0fImportSnapshots\x120\n" +
-	"\tsnapshots\x18\x01 \x03(\v2\x12.varve.v1.SnapshotR\tsnapshots\"4\n" +
+	"\tsnapshots\x18\x01 \x03(\v2\x12.varve.v1.SnapshotR\tsnapshots\x12!\n" +
+	"\vtransaction\x18\x84\x02 \x01(\tR\vtransaction\"4\n" +
 	"\n" +
 	"ImportKept\x12&\n" +
 	"\x06listed\x18\x01 \x03(\v2\x0e.varve.v1.KeptR\x06listed\"\xc4\x01\n" +
@@ -13801,123 +13831,124 @@ var file_varvepb_varve_proto_depIdxs = []int32{
 	139, // 125: varve.v1.ImportVersions.versions:type_name -> varve.v1.FeedVersion
 	124, // 126: varve.v1.ImportBegin.branch:type_name -> varve.v1.Transaction
 	139, // 127: varve.v1.ImportPart.part:type_name -> varve.v1.FeedVersion
-	90,  // 128: varve.v1.ImportLost.blocks:type_name -> varve.v1.Block
-	100, // 129: varve.v1.ImportSnapshots.snapshots:type_name -> varve.v1.Snapshot
-	104, // 130: varve.v1.ImportKept.listed:type_name -> varve.v1.Kept
-	68,  // 131: varve.v1.ImportFinish.settings:type_name -> varve.v1.Settings
-	161, // 132: varve.v1.Upgrade.nodes:type_name -> varve.v1.NodeBuild
-	160, // 133: varve.v1.Upgrade.left:type_name -> varve.v1.LeftBehind
-	8,   // 134: varve.v1.Varve.Init:input_type -> varve.v1.InitRequest
-	35,  // 135: varve.v1.Varve.Status:input_type -> varve.v1.StatusRequest
-	50,  // 136: varve.v1.Varve.ListNodes:input_type -> varve.v1.ListNodesRequest
-	52,  // 137: varve.v1.Varve.DrainNode:input_type -> varve.v1.DrainNodeRequest
-	53,  // 138: varve.v1.Varve.GetDrain:input_type -> varve.v1.GetDrainRequest
-	55,  // 139: varve.v1.Varve.RemoveNode:input_type -> varve.v1.RemoveNodeRequest
-	63,  // 140: varve.v1.Varve.OkToStop:input_type -> varve.v1.OkToStopRequest
-	65,  // 141: varve.v1.Varve.MaintainNodes:input_type -> varve.v1.MaintainNodesRequest
-	157, // 142: varve.v1.Varve.GetUpgrade:input_type -> varve.v1.GetUpgradeRequest
-	158, // 143: varve.v1.Varve.FinishUpgrade:input_type -> varve.v1.FinishUpgradeRequest
-	59,  // 144: varve.v1.Varve.RecoverNamespace:input_type -> varve.v1.RecoverNamespaceRequest
-	61,  // 145: varve.v1.Varve.RecoverRoot:input_type -> varve.v1.RecoverRootRequest
-	15,  // 146: varve.v1.Varve.CreateKey:input_type -> varve.v1.CreateKeyRequest
-	16,  // 147: varve.v1.Varve.UpdateKey:input_type -> varve.v1.UpdateKeyRequest
-	17,  // 148: varve.v1.Varve.RevokeKey:input_type -> varve.v1.RevokeKeyRequest
-	18,  // 149: varve.v1.Varve.ListKeys:input_type -> varve.v1.ListKeysRequest
-	20,  // 150: varve.v1.Varve.SetPublic:input_type -> varve.v1.SetPublicRequest
-	22,  // 151: varve.v1.Varve.RotateKey:input_type -> varve.v1.RotateKeyRequest
-	23,  // 152: varve.v1.Varve.RotateToken:input_type -> varve.v1.RotateTokenRequest
-	25,  // 153: varve.v1.Varve.CreateShare:input_type -> varve.v1.CreateShareRequest
-	26,  // 154: varve.v1.Varve.ListShares:input_type -> varve.v1.ListSharesRequest
-	27,  // 155: varve.v1.Varve.RevokeShare:input_type -> varve.v1.RevokeShareRequest
-	30,  // 156: varve.v1.Varve.PublishSnapshot:input_type -> varve.v1.PublishSnapshotRequest
-	31,  // 157: varve.v1.Varve.UnpublishSnapshot:input_type -> varve.v1.UnpublishSnapshotRequest
-	33,  // 158: varve.v1.Varve.ListPublications:input_type -> varve.v1.ListPublicationsRequest
-	70,  // 159: varve.v1.Varve.CreateNamespace:input_type -> varve.v1.CreateNamespaceRequest
-	71,  // 160: varve.v1.Varve.GetNamespace:input_type -> varve.v1.GetNamespaceRequest
-	72,  // 161: varve.v1.Varve.ListNamespaces:input_type -> varve.v1.ListNamespacesRequest
-	74,  // 162: varve.v1.Varve.UpdateNamespace:input_type -> varve.v1.UpdateNamespaceRequest
-	75,  // 163: varve.v1.Varve.DeleteNamespace:input_type -> varve.v1.DeleteNamespaceRequest
-	84,  // 164: varve.v1.Varve.Commit:input_type -> varve.v1.CommitRequest
-	86,  // 165: varve.v1.Varve.Settle:input_type -> varve.v1.SettleRequest
-	87,  // 166: varve.v1.Varve.Stat:input_type -> varve.v1.StatRequest
-	91,  // 167: varve.v1.Varve.List:input_type -> varve.v1.ListRequest
-	93,  // 168: varve.v1.Varve.ReadFiles:input_type -> varve.v1.ReadFilesRequest
-	101, // 169: varve.v1.Varve.Log:input_type -> varve.v1.LogRequest
-	109, // 170: varve.v1.Varve.Watch:input_type -> varve.v1.WatchRequest
-	112, // 171: varve.v1.Varve.Diff:input_type -> varve.v1.DiffRequest
-	105, // 172: varve.v1.Varve.MeasureHistory:input_type -> varve.v1.MeasureHistoryRequest
-	116, // 173: varve.v1.Varve.FindBlocks:input_type -> varve.v1.FindBlocksRequest
-	125, // 174: varve.v1.Varve.Audit:input_type -> varve.v1.AuditRequest
-	10,  // 175: varve.v1.Varve.ListLost:input_type -> varve.v1.ListLostRequest
-	118, // 176: varve.v1.Varve.BeginTransaction:input_type -> varve.v1.BeginTransactionRequest
-	119, // 177: varve.v1.Varve.CommitTransaction:input_type -> varve.v1.CommitTransactionRequest
-	120, // 178: varve.v1.Varve.AbortTransaction:input_type -> varve.v1.TransactionRequest
-	120, // 179: varve.v1.Varve.RenewTransaction:input_type -> varve.v1.TransactionRequest
-	122, // 180: varve.v1.Varve.ListTransactions:input_type -> varve.v1.ListTransactionsRequest
-	96,  // 181: varve.v1.Varve.CreateSnapshot:input_type -> varve.v1.CreateSnapshotRequest
-	97,  // 182: varve.v1.Varve.DeleteSnapshot:input_type -> varve.v1.DeleteSnapshotRequest
-	98,  // 183: varve.v1.Varve.ListSnapshots:input_type -> varve.v1.ListSnapshotsRequest
-	127, // 184: varve.v1.Varve.Feed:input_type -> varve.v1.FeedRequest
-	131, // 185: varve.v1.Varve.FeedKeys:input_type -> varve.v1.FeedKeysRequest
-	149, // 186: varve.v1.Varve.Import:input_type -> varve.v1.ImportRequest
-	9,   // 187: varve.v1.Varve.Init:output_type -> varve.v1.InitResponse
-	36,  // 188: varve.v1.Varve.Status:output_type -> varve.v1.StatusResponse
-	51,  // 189: varve.v1.Varve.ListNodes:output_type -> varve.v1.ListNodesResponse
-	49,  // 190: varve.v1.Varve.DrainNode:output_type -> varve.v1.Node
-	54,  // 191: varve.v1.Varve.GetDrain:output_type -> varve.v1.Drain
-	57,  // 192: varve.v1.Varve.RemoveNode:output_type -> varve.v1.RemoveNodeResponse
-	64,  // 193: varve.v1.Varve.OkToStop:output_type -> varve.v1.OkToStopResponse
-	66,  // 194: varve.v1.Varve.MaintainNodes:output_type -> varve.v1.MaintainNodesResponse
-	159, // 195: varve.v1.Varve.GetUpgrade:output_type -> varve.v1.Upgrade
-	159, // 196: varve.v1.Varve.FinishUpgrade:output_type -> varve.v1.Upgrade
-	60,  // 197: varve.v1.Varve.RecoverNamespace:output_type -> varve.v1.RecoverNamespaceResponse
-	62,  // 198: varve.v1.Varve.RecoverRoot:output_type -> varve.v1.RecoverRootResponse
-	14,  // 199: varve.v1.Varve.CreateKey:output_type -> varve.v1.Key
-	14,  // 200: varve.v1.Varve.UpdateKey:output_type -> varve.v1.Key
-	14,  // 201: varve.v1.Varve.RevokeKey:output_type -> varve.v1.Key
-	19,  // 202: varve.v1.Varve.ListKeys:output_type -> varve.v1.ListKeysResponse
-	21,  // 203: varve.v1.Varve.SetPublic:output_type -> varve.v1.SetPublicResponse
-	14,  // 204: varve.v1.Varve.RotateKey:output_type -> varve.v1.Key
-	24,  // 205: varve.v1.Varve.RotateToken:output_type -> varve.v1.TokenRotation
-	14,  // 206: varve.v1.Varve.CreateShare:output_type -> varve.v1.Key
-	19,  // 207: varve.v1.Varve.ListShares:output_type -> varve.v1.ListKeysResponse
-	14,  // 208: varve.v1.Varve.RevokeShare:output_type -> varve.v1.Key
-	29,  // 209: varve.v1.Varve.PublishSnapshot:output_type -> varve.v1.Publication
-	32,  // 210: varve.v1.Varve.UnpublishSnapshot:output_type -> varve.v1.UnpublishSnapshotResponse
-	34,  // 211: varve.v1.Varve.ListPublications:output_type -> varve.v1.ListPublicationsResponse
-	69,  // 212: varve.v1.Varve.CreateNamespace:output_type -> varve.v1.Namespace
-	69,  // 213: varve.v1.Varve.GetNamespace:output_type -> varve.v1.Namespace
-	73,  // 214: varve.v1.Varve.ListNamespaces:output_type -> varve.v1.ListNamespacesResponse
-	69,  // 215: varve.v1.Varve.UpdateNamespace:output_type -> varve.v1.Namespace
-	76,  // 216: varve.v1.Varve.DeleteNamespace:output_type -> varve.v1.DeleteNamespaceResponse
-	7,   // 217: varve.v1.Varve.Commit:output_type -> varve.v1.Outcome
-	7,   // 218: varve.v1.Varve.Settle:output_type -> varve.v1.Outcome
-	88,  // 219: varve.v1.Varve.Stat:output_type -> varve.v1.StatResponse
-	92,  // 220: varve.v1.Varve.List:output_type -> varve.v1.ListResponse
-	94,  // 221: varve.v1.Varve.ReadFiles:output_type -> varve.v1.ReadFilesResponse
-	102, // 222: varve.v1.Varve.Log:output_type -> varve.v1.LogResponse
-	110, // 223: varve.v1.Varve.Watch:output_type -> varve.v1.WatchResponse
-	113, // 224: varve.v1.Varve.Diff:output_type -> varve.v1.DiffResponse
-	106, // 225: varve.v1.Varve.MeasureHistory:output_type -> varve.v1.MeasureHistoryResponse
-	117, // 226: varve.v1.Varve.FindBlocks:output_type -> varve.v1.FindBlocksResponse
-	126, // 227: varve.v1.Varve.Audit:output_type -> varve.v1.AuditResponse
-	11,  // 228: varve.v1.Varve.ListLost:output_type -> varve.v1.ListLostResponse
-	7,   // 229: varve.v1.Varve.BeginTransaction:output_type -> varve.v1.Outcome
-	7,   // 230: varve.v1.Varve.CommitTransaction:output_type -> varve.v1.Outcome
-	121, // 231: varve.v1.Varve.AbortTransaction:output_type -> varve.v1.AbortTransactionResponse
-	124, // 232: varve.v1.Varve.RenewTransaction:output_type -> varve.v1.Transaction
-	123, // 233: varve.v1.Varve.ListTransactions:output_type -> varve.v1.ListTransactionsResponse
-	7,   // 234: varve.v1.Varve.CreateSnapshot:output_type -> varve.v1.Outcome
-	7,   // 235: varve.v1.Varve.DeleteSnapshot:output_type -> varve.v1.Outcome
-	99,  // 236: varve.v1.Varve.ListSnapshots:output_type -> varve.v1.ListSnapshotsResponse
-	128, // 237: varve.v1.Varve.Feed:output_type -> varve.v1.FeedResponse
-	132, // 238: varve.v1.Varve.FeedKeys:output_type -> varve.v1.UsedKeys
-	7,   // 239: varve.v1.Varve.Import:output_type -> varve.v1.Outcome
-	187, // [187:240] is the sub-list for method output_type
-	134, // [134:187] is the sub-list for method input_type
-	134, // [134:134] is the sub-list for extension type_name
-	134, // [134:134] is the sub-list for extension extendee
-	0,   // [0:134] is the sub-list for field type_name
+	100, // 128: varve.v1.ImportPart.of_folder:type_name -> varve.v1.Snapshot
+	90,  // 129: varve.v1.ImportLost.blocks:type_name -> varve.v1.Block
+	100, // 130: varve.v1.ImportSnapshots.snapshots:type_name -> varve.v1.Snapshot
+	104, // 131: varve.v1.ImportKept.listed:type_name -> varve.v1.Kept
+	68,  // 132: varve.v1.ImportFinish.settings:type_name -> varve.v1.Settings
+	161, // 133: varve.v1.Upgrade.nodes:type_name -> varve.v1.NodeBuild
+	160, // 134: varve.v1.Upgrade.left:type_name -> varve.v1.LeftBehind
+	8,   // 135: varve.v1.Varve.Init:input_type -> varve.v1.InitRequest
+	35,  // 136: varve.v1.Varve.Status:input_type -> varve.v1.StatusRequest
+	50,  // 137: varve.v1.Varve.ListNodes:input_type -> varve.v1.ListNodesRequest
+	52,  // 138: varve.v1.Varve.DrainNode:input_type -> varve.v1.DrainNodeRequest
+	53,  // 139: varve.v1.Varve.GetDrain:input_type -> varve.v1.GetDrainRequest
+	55,  // 140: varve.v1.Varve.RemoveNode:input_type -> varve.v1.RemoveNodeRequest
+	63,  // 141: varve.v1.Varve.OkToStop:input_type -> varve.v1.OkToStopRequest
+	65,  // 142: varve.v1.Varve.MaintainNodes:input_type -> varve.v1.MaintainNodesRequest
+	157, // 143: varve.v1.Varve.GetUpgrade:input_type -> varve.v1.GetUpgradeRequest
+	158, // 144: varve.v1.Varve.FinishUpgrade:input_type -> varve.v1.FinishUpgradeRequest
+	59,  // 145: varve.v1.Varve.RecoverNamespace:input_type -> varve.v1.RecoverNamespaceRequest
+	61,  // 146: varve.v1.Varve.RecoverRoot:input_type -> varve.v1.RecoverRootRequest
+	15,  // 147: varve.v1.Varve.CreateKey:input_type -> varve.v1.CreateKeyRequest
+	16,  // 148: varve.v1.Varve.UpdateKey:input_type -> varve.v1.UpdateKeyRequest
+	17,  // 149: varve.v1.Varve.RevokeKey:input_type -> varve.v1.RevokeKeyRequest
+	18,  // 150: varve.v1.Varve.ListKeys:input_type -> varve.v1.ListKeysRequest
+	20,  // 151: varve.v1.Varve.SetPublic:input_type -> varve.v1.SetPublicRequest
+	22,  // 152: varve.v1.Varve.RotateKey:input_type -> varve.v1.RotateKeyRequest
+	23,  // 153: varve.v1.Varve.RotateToken:input_type -> varve.v1.RotateTokenRequest
+	25,  // 154: varve.v1.Varve.CreateShare:input_type -> varve.v1.CreateShareRequest
+	26,  // 155: varve.v1.Varve.ListShares:input_type -> varve.v1.ListSharesRequest
+	27,  // 156: varve.v1.Varve.RevokeShare:input_type -> varve.v1.RevokeShareRequest
+	30,  // 157: varve.v1.Varve.PublishSnapshot:input_type -> varve.v1.PublishSnapshotRequest
+	31,  // 158: varve.v1.Varve.UnpublishSnapshot:input_type -> varve.v1.UnpublishSnapshotRequest
+	33,  // 159: varve.v1.Varve.ListPublications:input_type -> varve.v1.ListPublicationsRequest
+	70,  // 160: varve.v1.Varve.CreateNamespace:input_type -> varve.v1.CreateNamespaceRequest
+	71,  // 161: varve.v1.Varve.GetNamespace:input_type -> varve.v1.GetNamespaceRequest
+	72,  // 162: varve.v1.Varve.ListNamespaces:input_type -> varve.v1.ListNamespacesRequest
+	74,  // 163: varve.v1.Varve.UpdateNamespace:input_type -> varve.v1.UpdateNamespaceRequest
+	75,  // 164: varve.v1.Varve.DeleteNamespace:input_type -> varve.v1.DeleteNamespaceRequest
+	84,  // 165: varve.v1.Varve.Commit:input_type -> varve.v1.CommitRequest
+	86,  // 166: varve.v1.Varve.Settle:input_type -> varve.v1.SettleRequest
+	87,  // 167: varve.v1.Varve.Stat:input_type -> varve.v1.StatRequest
+	91,  // 168: varve.v1.Varve.List:input_type -> varve.v1.ListRequest
+	93,  // 169: varve.v1.Varve.ReadFiles:input_type -> varve.v1.ReadFilesRequest
+	101, // 170: varve.v1.Varve.Log:input_type -> varve.v1.LogRequest
+	109, // 171: varve.v1.Varve.Watch:input_type -> varve.v1.WatchRequest
+	112, // 172: varve.v1.Varve.Diff:input_type -> varve.v1.DiffRequest
+	105, // 173: varve.v1.Varve.MeasureHistory:input_type -> varve.v1.MeasureHistoryRequest
+	116, // 174: varve.v1.Varve.FindBlocks:input_type -> varve.v1.FindBlocksRequest
+	125, // 175: varve.v1.Varve.Audit:input_type -> varve.v1.AuditRequest
+	10,  // 176: varve.v1.Varve.ListLost:input_type -> varve.v1.ListLostRequest
+	118, // 177: varve.v1.Varve.BeginTransaction:input_type -> varve.v1.BeginTransactionRequest
+	119, // 178: varve.v1.Varve.CommitTransaction:input_type -> varve.v1.CommitTransactionRequest
+	120, // 179: varve.v1.Varve.AbortTransaction:input_type -> varve.v1.TransactionRequest
+	120, // 180: varve.v1.Varve.RenewTransaction:input_type -> varve.v1.TransactionRequest
+	122, // 181: varve.v1.Varve.ListTransactions:input_type -> varve.v1.ListTransactionsRequest
+	96,  // 182: varve.v1.Varve.CreateSnapshot:input_type -> varve.v1.CreateSnapshotRequest
+	97,  // 183: varve.v1.Varve.DeleteSnapshot:input_type -> varve.v1.DeleteSnapshotRequest
+	98,  // 184: varve.v1.Varve.ListSnapshots:input_type -> varve.v1.ListSnapshotsRequest
+	127, // 185: varve.v1.Varve.Feed:input_type -> varve.v1.FeedRequest
+	131, // 186: varve.v1.Varve.FeedKeys:input_type -> varve.v1.FeedKeysRequest
+	149, // 187: varve.v1.Varve.Import:input_type -> varve.v1.ImportRequest
+	9,   // 188: varve.v1.Varve.Init:output_type -> varve.v1.InitResponse
+	36,  // 189: varve.v1.Varve.Status:output_type -> varve.v1.StatusResponse
+	51,  // 190: varve.v1.Varve.ListNodes:output_type -> varve.v1.ListNodesResponse
+	49,  // 191: varve.v1.Varve.DrainNode:output_type -> varve.v1.Node
+	54,  // 192: varve.v1.Varve.GetDrain:output_type -> varve.v1.Drain
+	57,  // 193: varve.v1.Varve.RemoveNode:output_type -> varve.v1.RemoveNodeResponse
+	64,  // 194: varve.v1.Varve.OkToStop:output_type -> varve.v1.OkToStopResponse
+	66,  // 195: varve.v1.Varve.MaintainNodes:output_type -> varve.v1.MaintainNodesResponse
+	159, // 196: varve.v1.Varve.GetUpgrade:output_type -> varve.v1.Upgrade
+	159, // 197: varve.v1.Varve.FinishUpgrade:output_type -> varve.v1.Upgrade
+	60,  // 198: varve.v1.Varve.RecoverNamespace:output_type -> varve.v1.RecoverNamespaceResponse
+	62,  // 199: varve.v1.Varve.RecoverRoot:output_type -> varve.v1.RecoverRootResponse
+	14,  // 200: varve.v1.Varve.CreateKey:output_type -> varve.v1.Key
+	14,  // 201: varve.v1.Varve.UpdateKey:output_type -> varve.v1.Key
+	14,  // 202: varve.v1.Varve.RevokeKey:output_type -> varve.v1.Key
+	19,  // 203: varve.v1.Varve.ListKeys:output_type -> varve.v1.ListKeysResponse
+	21,  // 204: varve.v1.Varve.SetPublic:output_type -> varve.v1.SetPublicResponse
+	14,  // 205: varve.v1.Varve.RotateKey:output_type -> varve.v1.Key
+	24,  // 206: varve.v1.Varve.RotateToken:output_type -> varve.v1.TokenRotation
+	14,  // 207: varve.v1.Varve.CreateShare:output_type -> varve.v1.Key
+	19,  // 208: varve.v1.Varve.ListShares:output_type -> varve.v1.ListKeysResponse
+	14,  // 209: varve.v1.Varve.RevokeShare:output_type -> varve.v1.Key
+	29,  // 210: varve.v1.Varve.PublishSnapshot:output_type -> varve.v1.Publication
+	32,  // 211: varve.v1.Varve.UnpublishSnapshot:output_type -> varve.v1.UnpublishSnapshotResponse
+	34,  // 212: varve.v1.Varve.ListPublications:output_type -> varve.v1.ListPublicationsResponse
+	69,  // 213: varve.v1.Varve.CreateNamespace:output_type -> varve.v1.Namespace
+	69,  // 214: varve.v1.Varve.GetNamespace:output_type -> varve.v1.Namespace
+	73,  // 215: varve.v1.Varve.ListNamespaces:output_type -> varve.v1.ListNamespacesResponse
+	69,  // 216: varve.v1.Varve.UpdateNamespace:output_type -> varve.v1.Namespace
+	76,  // 217: varve.v1.Varve.DeleteNamespace:output_type -> varve.v1.DeleteNamespaceResponse
+	7,   // 218: varve.v1.Varve.Commit:output_type -> varve.v1.Outcome
+	7,   // 219: varve.v1.Varve.Settle:output_type -> varve.v1.Outcome
+	88,  // 220: varve.v1.Varve.Stat:output_type -> varve.v1.StatResponse
+	92,  // 221: varve.v1.Varve.List:output_type -> varve.v1.ListResponse
+	94,  // 222: varve.v1.Varve.ReadFiles:output_type -> varve.v1.ReadFilesResponse
+	102, // 223: varve.v1.Varve.Log:output_type -> varve.v1.LogResponse
+	110, // 224: varve.v1.Varve.Watch:output_type -> varve.v1.WatchResponse
+	113, // 225: varve.v1.Varve.Diff:output_type -> varve.v1.DiffResponse
+	106, // 226: varve.v1.Varve.MeasureHistory:output_type -> varve.v1.MeasureHistoryResponse
+	117, // 227: varve.v1.Varve.FindBlocks:output_type -> varve.v1.FindBlocksResponse
+	126, // 228: varve.v1.Varve.Audit:output_type -> varve.v1.AuditResponse
+	11,  // 229: varve.v1.Varve.ListLost:output_type -> varve.v1.ListLostResponse
+	7,   // 230: varve.v1.Varve.BeginTransaction:output_type -> varve.v1.Outcome
+	7,   // 231: varve.v1.Varve.CommitTransaction:output_type -> varve.v1.Outcome
+	121, // 232: varve.v1.Varve.AbortTransaction:output_type -> varve.v1.AbortTransactionResponse
+	124, // 233: varve.v1.Varve.RenewTransaction:output_type -> varve.v1.Transaction
+	123, // 234: varve.v1.Varve.ListTransactions:output_type -> varve.v1.ListTransactionsResponse
+	7,   // 235: varve.v1.Varve.CreateSnapshot:output_type -> varve.v1.Outcome
+	7,   // 236: varve.v1.Varve.DeleteSnapshot:output_type -> varve.v1.Outcome
+	99,  // 237: varve.v1.Varve.ListSnapshots:output_type -> varve.v1.ListSnapshotsResponse
+	128, // 238: varve.v1.Varve.Feed:output_type -> varve.v1.FeedResponse
+	132, // 239: varve.v1.Varve.FeedKeys:output_type -> varve.v1.UsedKeys
+	7,   // 240: varve.v1.Varve.Import:output_type -> varve.v1.Outcome
+	188, // [188:241] is the sub-list for method output_type
+	135, // [135:188] is the sub-list for method input_type
+	135, // [135:135] is the sub-list for extension type_name
+	135, // [135:135] is the sub-list for extension extendee
+	0,   // [0:135] is the sub-list for field type_name
 }
 
 func init() { file_varvepb_varve_proto_init() }

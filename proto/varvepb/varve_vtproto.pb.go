@@ -3217,6 +3217,7 @@ func (m *FeedRequest) CloneVT() *FeedRequest {
 	r.TakesLabels = m.TakesLabels
 	r.BackedUp = m.BackedUp
 	r.WithTickets = m.WithTickets
+	r.OfFolder = m.OfFolder
 	if rhs := m.DeletionsFrom; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -3981,6 +3982,7 @@ func (m *ImportPart) CloneVT() *ImportPart {
 	r.BranchId = m.BranchId
 	r.Part = m.Part.CloneVT()
 	r.AsOf = m.AsOf
+	r.OfFolder = m.OfFolder.CloneVT()
 	if rhs := m.BranchSums; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -4026,6 +4028,7 @@ func (m *ImportSnapshots) CloneVT() *ImportSnapshots {
 		return (*ImportSnapshots)(nil)
 	}
 	r := new(ImportSnapshots)
+	r.Transaction = m.Transaction
 	if rhs := m.Snapshots; rhs != nil {
 		tmpContainer := make([]*Snapshot, len(rhs))
 		for k, v := range rhs {
@@ -12977,6 +12980,18 @@ func (m *FeedRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x90
 	}
+	if m.OfFolder {
+		i--
+		if m.OfFolder {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+		i--
+		dAtA[i] = 0xb0
+	}
 	if len(m.Ticket) > 0 {
 		i -= len(m.Ticket)
 		copy(dAtA[i:], m.Ticket)
@@ -14962,6 +14977,18 @@ func (m *ImportPart) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xda
 	}
+	if m.OfFolder != nil {
+		size, err := m.OfFolder.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x10
+		i--
+		dAtA[i] = 0xa2
+	}
 	if m.AsOf != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AsOf))
 		i--
@@ -15075,6 +15102,15 @@ func (m *ImportSnapshots) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Transaction) > 0 {
+		i -= len(m.Transaction)
+		copy(dAtA[i:], m.Transaction)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Transaction)))
+		i--
+		dAtA[i] = 0x10
+		i--
+		dAtA[i] = 0xa2
 	}
 	if len(m.Snapshots) > 0 {
 		for iNdEx := len(m.Snapshots) - 1; iNdEx >= 0; iNdEx-- {
@@ -19022,6 +19058,9 @@ func (m *FeedRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.OfFolder {
+		n += 3
+	}
 	if m.DeletionsUpTo != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DeletionsUpTo))
 	}
@@ -19844,6 +19883,10 @@ func (m *ImportPart) SizeVT() (n int) {
 	if m.AsOf != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AsOf))
 	}
+	if m.OfFolder != nil {
+		l = m.OfFolder.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	l = len(m.BranchSums)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -19883,6 +19926,10 @@ func (m *ImportSnapshots) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	l = len(m.Transaction)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -42361,6 +42408,26 @@ func (m *FeedRequest) UnmarshalVT(dAtA []byte) error {
 				m.Ticket = []byte{}
 			}
 			iNdEx = postIndex
+		case 262:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OfFolder", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OfFolder = bool(v != 0)
 		case 290:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DeletionsUpTo", wireType)
@@ -46979,6 +47046,42 @@ func (m *ImportPart) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 260:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OfFolder", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.OfFolder == nil {
+				m.OfFolder = &Snapshot{}
+			}
+			if err := m.OfFolder.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 603:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field BranchSums", wireType)
@@ -47214,6 +47317,38 @@ func (m *ImportSnapshots) UnmarshalVT(dAtA []byte) error {
 			if err := m.Snapshots[len(m.Snapshots)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 260:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Transaction", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Transaction = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
