@@ -4,9 +4,12 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/poison"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
@@ -77,7 +80,11 @@ func TestACopyFromManyRelativeRefsOutlastsTheirVersions(t *testing.T) {
 
 func TestACopyFromARelativeRefThatCannotBeHeldIsRefusedForThatReason(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, &varvepb.Settings{KeepVersions: new(uint64(2))}, 0)
+	atLevel := uint32(level.Newest)
+	if poison.On {
+		atLevel = level.Two // It has forty times fewer places. The race detector would take minutes to fill the others.
+	}
+	r := newRigAt(t, atLevel, vfs.Default, &varvepb.Settings{KeepVersions: new(uint64(2))}, 0)
 	r.put(Destination{}, "d/a", random(100))
 	r.put(Destination{}, "d/a", random(100))
 	var readers errgroup.Group

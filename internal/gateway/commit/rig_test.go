@@ -58,11 +58,15 @@ func newRig(t *testing.T, settings *varvepb.Settings, leaseLife time.Duration) *
 }
 
 func newRigOn(t *testing.T, storeFS vfs.FS, settings *varvepb.Settings, leaseLife time.Duration) *rig {
+	return newRigAt(t, level.Newest, storeFS, settings, leaseLife)
+}
+
+func newRigAt(t *testing.T, atLevel uint32, storeFS vfs.FS, settings *varvepb.Settings, leaseLife time.Duration) *rig {
 	mesh, maps, log := transporttest.New(t, gatewayNode), cluster.NewCache(), slog.New(slog.DiscardHandler)
 	settings, err := namespace.FirstSettings(settings, stores)
 	must(t, err)
 	ns := &clusterpb.Namespace{Id: 1 << 40, Name: tiles, FirstSettings: settings, Epoch: 1}
-	first := &clusterpb.Delta{ClusterId: transporttest.ClusterID, Epoch: 1, Level: level.Newest, Namespaces: []*clusterpb.Namespace{ns}}
+	first := &clusterpb.Delta{ClusterId: transporttest.ClusterID, Epoch: 1, Level: atLevel, Namespaces: []*clusterpb.Namespace{ns}}
 	disks, dirs, servers := map[uint32]*store.Store{}, map[uint32]string{}, map[uint32]*host.Server{}
 	for id := uint32(1); id < gatewayNode; id++ {
 		first.Nodes = append(first.Nodes, &clusterpb.Node{
