@@ -56,6 +56,7 @@ This index has the main decisions that stand. The other entries are refinements,
 | Finding garbage costs only as much as the garbage. | [16](16-the-collector.md) |
 | Repair goes by layouts, and keeps no queue. | [26](26-repair.md), [76](76-layouts.md) |
 | Stores keep room to rebuild their cell's largest machine. | [410](410-room-for-repair.md) |
+| A meta node allocates its room for deleting in advance. | [455](455-ballast.md) |
 | Disks even out by the map, a layout at a time. | [411](411-balancing.md) |
 | Maintenance is a mark that only puts repair off. | [412](412-maintenance.md) |
 | Routine checks go by listings, and a crash by a verified point. | [413](413-checks-without-opens.md) |

@@ -42,9 +42,12 @@ A cluster that is nearly full may be `full` after the upgrade. Format: `Entry.co
 
 **Tried before.** The leader made no more pieces of a staged commit once a third of the kept room was left. The disks filled all the same: a deletion writes its intents before it is staged, and rows wait in memory where no measure sees them.
 
-## Still open
+## Room that was never kept
 
-**Room that was never kept.** Something other than Varve may fill a disk, an older format may have, or a replica may be moved to a node that has no room to delete its files. And files of an older format are not in the sum: a namespace only counts as 512 bytes a file at least. Deleting one still takes from the sum, down to 0, so what was not counted for it is then missing for newer files.
+This is what was left until [the ballast](455-ballast.md) was built, whose entry has the limits that remain. The expected failure became
+`TestDeletingAFolderOnADiskThatAnotherProgramHasFilledLeavesRoomToDeleteMore`. It has the same files, on a disk that gives a removed file's room back, and that is left no room at all, where the old one had 4 MiB.
+
+Something other than Varve may fill a disk, an older format may have, or a replica may be moved to a node that has no room to delete its files. And files of an older format are not in the sum: a namespace only counts as 512 bytes a file at least. Deleting one still takes from the sum, down to 0, so what was not counted for it is then missing for newer files.
 Then deleting can still use up the reserve. `TestDeletingAFolderOnAFullDiskLeavesRoomToDeleteMore` takes the room from outside, and is expected to fail.
 Two ways were weighed and not built. A last share of the reserve, from which deletions of files are kept too, would refuse some that fit, which is promised not to happen.
 To let `ns rm` through on a disk with no room at all, followers would have to take every entry before it too, and apply them with nowhere to write.

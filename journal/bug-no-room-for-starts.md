@@ -12,7 +12,9 @@ The price of [an earlier fix](bug-09-copy-beside-a-paused-node.md), whose author
 
 **Test.** `TestAVoterOnAFullDiskThatCopiesOnWriteHelpsTheOthersRestartAndRemembersIt`, on a mock. It was not tried on btrfs or ZFS.
 
-## Still open
+## When the freed room is taken
 
 A snapshot or another program may get the freed room. A voter that can write nothing must stay deaf: two such voters would forget a copy's recovery, and could then make a second majority with the original.
-`TestAGroupThatRestartsWaitsForAVoterThatHasNoRoomToSaveTheStarts` refuses every change to those files, and is expected to fail.
+`TestAGroupThatRestartsWaitsForAVoterThatHasNoRoomToSaveTheStarts` refuses every change to those files, and now demands that wait.
+
+The write now has [the ballast's](455-ballast.md) room too: `TestAVoterOnAFullDiskThatGivesNothingElseBackSavesTheStartsInItsBallast`. Once that is spent the voter counts as down, as the guarantees say.

@@ -54,7 +54,7 @@ func layers() [][]string {
 		{"internal/base/transport"},
 		{"internal/metadata/tables"},
 		{"internal/metadata/tables/disktest"},
-		{"internal/base/admission", "internal/base/arena", "internal/base/block", "internal/base/cite", "internal/base/names", "internal/base/trust"},
+		{"internal/base/admission", "internal/base/arena", "internal/base/ballast", "internal/base/block", "internal/base/cite", "internal/base/names", "internal/base/trust"},
 		{"internal/base/socket"},
 		{"internal/base/errs", "internal/base/era", "internal/base/background", "internal/base/beat", "internal/base/build", "internal/base/compaction", "internal/base/heap", "internal/base/hugepages", "internal/base/machine", "internal/base/prefetch", "internal/base/recycle", "internal/base/stages", "internal/base/textfile", "internal/base/fuzztest", "internal/base/knownbug", "internal/base/trust/trusttest"},
 		{"internal/base/poison", "internal/base/pulse"},

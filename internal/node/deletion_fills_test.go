@@ -6,12 +6,11 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tidewater-imaging/varve/client"
-	"github.com/tidewater-imaging/varve/internal/base/knownbug"
+	"github.com/tidewater-imaging/varve/internal/metadata/tables/disktest"
 )
 
 // fillingFS is a disk that new rows use up. Compactions take nothing from it, so it fills at a known point.
@@ -44,12 +43,14 @@ func (f *fillingFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
 	return vfs.DiskUsage{TotalBytes: 4 << 30, AvailBytes: uint64(max(0, f.availableBytes.Load()))}, nil
 }
 
-func TestDeletingAFolderOnAFullDiskLeavesRoomToDeleteMore(t *testing.T) {
-	const reserveBytes = 4 << 20
-	s, disk, config := newSite(t), &fillingFS{FS: vfs.NewMem()}, blank("n1", "a", "n1:1")
+func TestDeletingAFolderOnADiskThatAnotherProgramHasFilledLeavesRoomToDeleteMore(t *testing.T) {
+	const reserveBytes, files, pathBytes = 4 << 20, 8000, 867
+	s, config := newSite(t), blank("n1", "a", "n1:1")
+	rows := &fillingFS{FS: vfs.NewMem()} // It only counts them.
+	rows.availableBytes.Store(4 << 30)
+	disk := disktest.Bound(rows, 4<<30)
 	config.FS, config.ReserveBytes = disk, reserveBytes
-	disk.availableBytes.Store(3 << 30)
-	defer disk.availableBytes.Store(3 << 30)
+	defer disk.Leave(3 << 30)
 	n1 := s.start(config)
 	c := s.client(n1)
 	s.initAt(n1, client.InitOptions{})
@@ -57,7 +58,7 @@ func TestDeletingAFolderOnAFullDiskLeavesRoomToDeleteMore(t *testing.T) {
 	_, err := c.CreateNamespace(t.Context(), "tiles", client.CreateOptions{Settings: client.Settings{Protection: "replicated", Copies: 1, KeepVersions: new(uint64(1000))}})
 	must(t, err)
 	// Their paths do not compress, and take more than the reserve.
-	for range 16 {
+	for range files / 500 {
 		puts := make([]client.Change, 500)
 		for i := range puts {
 			path := "old"
@@ -68,18 +69,32 @@ func TestDeletingAFolderOnAFullDiskLeavesRoomToDeleteMore(t *testing.T) {
 		}
 		must(t, s.change(c, puts...))
 	}
-	disk.availableBytes.Store(reserveBytes)
-	err = s.change(c, client.Delete("old/").Recursive())
+	s.await("the room for deleting them is held", func() bool {
+		return heldBytes(disk, n1.Dir) > 7*files*pathBytes
+	})
+	disk.Leave(0)
+	before := rows.availableBytes.Load()
+	must(t, s.change(c, client.Delete("old/").Recursive()))
 	// Rows reach the disk once the log needs its room back. These entries see to that, and keep nothing.
 	absent := make([]client.Change, 200)
 	for i := range absent {
 		absent[i] = client.Delete(fmt.Sprintf("%0200d", i))
 	}
-	refused := func() bool { return client.Code(s.change(c, absent...)) == client.Full }
-	seen := refused()
-	for end := time.Now().Add(time.Minute); !seen && time.Now().Before(end); {
-		seen = refused()
+	s.await("the deletion's rows are on the disk", func() bool {
+		if err := s.change(c, absent...); client.Code(err) == client.Full {
+			t.Fatalf("a deletion is refused: %v", err)
+		}
+		return before-rows.availableBytes.Load() > 2*files*pathBytes
+	})
+	must(t, c.DeleteNamespace(t.Context(), "tiles"))
+}
+
+func heldBytes(disk vfs.FS, dir string) (bytes int64) {
+	names, _ := disk.List(disk.PathJoin(dir, "ballast")) // There is none at first.
+	for _, name := range names {
+		if info, err := disk.Stat(disk.PathJoin(dir, "ballast", name)); err == nil && info.Sys() != nil {
+			bytes += info.Sys().(*syscall.Stat_t).Blocks * 512
+		}
 	}
-	t.Logf("deleting the folder gave %v", err)
-	knownbug.Expect(t, "53", seen, "the rows that deleting a folder writes use up the reserve, and then deletions are refused too")
+	return bytes
 }

@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/tidewater-imaging/varve/internal/base/ballast"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/fleet/membership"
 	"github.com/tidewater-imaging/varve/internal/fleet/rollback"
@@ -63,7 +64,9 @@ func Run(ctx context.Context, config Config) (err error) {
 	withdrawals := new(host.Withdrawals)
 	for renewals, resumed, served := 0, false, false; ; renewals++ {
 		n := &node{Config: config, syncs: &rollback.Syncs{FS: config.FS}, rolledBack: rolledBack, resumed: resumed, withdrawals: withdrawals}
-		n.storeFS, n.metaFS, n.ownFS = watchFS(n.syncs, &n.times), watchFS(n.syncs, &n.times), watchFS(n.FS, &n.times)
+		n.diskBallast = ballast.New(n.FS, n.FS.PathJoin(n.Dir, ballastFolder))
+		n.storeFS = watchFS(n.syncs, &n.times)
+		n.metaFS, n.ownFS = watchFS(n.diskBallast.Behind(n.syncs), &n.times), watchFS(n.diskBallast.Behind(n.FS), &n.times)
 		n.Listener = port.turn(ctx)
 		err := n.run(ctx)
 		resumed, served = n.resumable, served || n.served

@@ -18,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tidewater-imaging/varve/internal/base/ballast"
 	"github.com/tidewater-imaging/varve/internal/base/build"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/stages"
@@ -67,6 +68,8 @@ type node struct {
 	// syncs is the FS of the roles.
 	syncs   *rollback.Syncs
 	witness *rollback.Witness
+	// diskBallast gives its room to metaFS and ownFS, and never to shards.
+	diskBallast *ballast.Ballast
 	// storeFS and metaFS lie over syncs, and tell when a role's disk hangs.
 	storeFS, metaFS *watchedFS
 	// ownFS has the notary's notes and the map. It is watched only so that their syncs are counted.
@@ -301,6 +304,7 @@ func (n *node) runLoops(ctx context.Context, identity *membershippb.Identity, ru
 	if n.server != nil {
 		group.Go(func() error { return n.server.Rebuild(ctx, parts.Meta, n.ReadTimeout) })
 		group.Go(func() error { return n.awaitRoom(ctx) })
+		group.Go(func() error { n.keepBallast(ctx, parts.Maps); return nil })
 	}
 	if n.store != nil {
 		group.Go(func() error { return n.store.AwaitDamage(ctx) })
@@ -347,6 +351,7 @@ func (n *node) openParts(identity *membershippb.Identity) (membership.Parts, err
 			Tick: n.Tick, Beat: n.Beat / 2, MaxLogBytes: n.MaxLogBytes, MustExist: identity.HasRun && identity.Node.Meta, CompareEvery: n.CompareEvery, ScrubEvery: n.ScrubEvery,
 			Recovering: !n.newborn && !n.resumed, Directory: n.witness, ReserveBytes: n.ReserveBytes, Withdrawals: n.withdrawals, NameRest: n.NameRest,
 			MayBeOutgrown: n.wasMember && !n.SingleVoter, BackupEvery: n.backupEvery(), Suggest: parts.Addresses.Suggest,
+			BallastBytes: n.diskBallast.Bytes,
 			// Not through metaFS, where a measure that hung and then failed would keep the replicas from being opened anew.
 			Usage: func() (vfs.DiskUsage, error) { return n.FS.GetDiskUsage(n.FS.PathJoin(n.Dir, metaFolder)) },
 		})

@@ -18,6 +18,8 @@ func roomClauses() []clause {
 			"discards.go", "floor.Index > r.applied.Load()", "false"),
 		without("let-commands-take-the-last-segment", "TestTwoVotersWhoseQueuesFindNoRoomElectALeaderWithoutTheThirdAndLoseNothing",
 			"disk.go", "RoomTimeout: roomTimeout", "RoomTimeout: 0"),
+		inCluster("keep-the-ballast-from-the-tables", "TestDeletingAFolderOnADiskThatAnotherProgramHasFilledLeavesRoomToDeleteMore",
+			"node/lives.go", "n.diskBallast.Behind(n.syncs)", "n.syncs"),
 		inFile("erase-what-a-start-could-not-read", "TestAReadErrorThatAStartMeetsInTheLogErasesNothingAndTheShardsAreBackOnceItPasses",
 			"storage/store/replay.go", "a.unread = !whole", "a.unread = !whole && false"),
 		inCluster("keep-the-trash-of-a-refused-namespace", "TestANearlyFullClusterRefusesItsLargestNamespaceFirst",

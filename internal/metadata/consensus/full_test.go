@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
-	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables/disktest"
 )
@@ -146,7 +145,6 @@ func TestTwoVotersWhoseQueuesFindNoRoomElectALeaderWithoutTheThirdAndLoseNothing
 			if !reads && len(s.status(1, 1).CaughtUp)+len(s.status(2, 1).CaughtUp) != 1 {
 				t.Fatal("no fresh read is answered, and not for want of a follower that has caught up")
 			}
-			knownbug.ExpectSometimes(t, "full-voters-elect-and-cannot-read", !reads, "the new leader answers no fresh read")
 			s.nodes[1].fs.SetHook(nil)
 			s.nodes[2].fs.SetHook(nil)
 			s.start(3)

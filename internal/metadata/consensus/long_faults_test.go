@@ -6,7 +6,6 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables/disktest"
 )
 
@@ -27,7 +26,7 @@ func TestAGroupWithAReadErrorThatOutlastsTheTimeoutBesideAnUnseenRollbackWaits(t
 	s.expectLackOfCommits(1, 2)
 }
 
-// A file system that copies on write needs room even to overwrite.
+// A file system that copies on write needs room even to overwrite, and this one has no ballast left.
 func TestAGroupThatRestartsWaitsForAVoterThatHasNoRoomToSaveTheStarts(t *testing.T) {
 	s := newStage(t, 3, Config{}, 1, 2, 3)
 	s.commit(1, 5, 0)
@@ -49,7 +48,9 @@ func TestAGroupThatRestartsWaitsForAVoterThatHasNoRoomToSaveTheStarts(t *testing
 		s.passTicks(n, 2*maxProbeTicks)
 		return s.status(n, 1).Recovering
 	}
-	knownbug.Expect(t, "no-room-for-starts", waits(2) && waits(3), "two voters with room serve nothing, since the third is full and does not answer them")
+	if !waits(2) || !waits(3) {
+		t.Fatal("a voter has helped a start that it will not remember")
+	}
 	s.nodes[1].fs.SetHook(nil)
 	s.commit(1, 1, 0)
 	s.verify(1, 1, 2, 3)

@@ -37,6 +37,8 @@ type room struct {
 	keptBytes uint64
 	tell      func(short bool)
 	closed    <-chan struct{}
+	// ballastBytes may be nil.
+	ballastBytes func() uint64
 
 	short, measuring, measured atomic.Bool
 	// lastAvailable is what the last measure found, or 0 if it failed.
@@ -132,9 +134,15 @@ func (s *Server) OwedBytes() (sum uint64) {
 
 // beyondKept leaves half of the kept room to the log, to compactions of the tables and to expiry, when every file has been deleted.
 func (r *room) beyondKept() uint64 {
-	all := r.allDeleting.Load()
-	return all - min(all, r.keptBytes/2)
+	all, covered := r.allDeleting.Load(), r.keptBytes/2
+	if r.ballastBytes != nil {
+		covered += r.ballastBytes()
+	}
+	return all - min(all, covered)
 }
+
+// DeletionBytes is about how much this node's tables would write if every file were deleted.
+func (s *Server) DeletionBytes() uint64 { return s.room.allDeleting.Load() }
 
 func (r *room) deletingOf(group uint64) *atomic.Uint64 {
 	kept, _ := r.deleting.LoadOrStore(group, new(atomic.Uint64))

@@ -48,6 +48,8 @@ type Config struct {
 	// ReserveBytes is what a store on the same disk leaves free. Unless it is 0, Usage measures that disk.
 	ReserveBytes int64
 	Usage        func() (vfs.DiskUsage, error)
+	// BallastBytes, unless nil, is the room that Usage counts as used, and that FS can have when the disk is full.
+	BallastBytes func() uint64
 	// CompareEvery and ScrubEvery are those of consensus.Config.
 	CompareEvery, ScrubEvery time.Duration
 	// So are KeptLogBytes, MemoryBytes, Recovering and Directory.
@@ -131,6 +133,7 @@ func Open(c Config) (*Server, error) {
 	ctx, stop := context.WithCancel(context.Background())
 	s.ctx, s.stop = ctx, stop
 	s.room = room{usage: c.Usage, owed: s.OwedBytes, keptBytes: uint64(min(c.ReserveBytes/4*3, maxKeptBytes)), tell: s.tellShort, closed: ctx.Done()}
+	s.room.ballastBytes = c.BallastBytes
 	s.backups = newBackups(c)
 	host, err := consensus.Open(consensus.Config{
 		Uptime: &s.uptime, Outage: s.stopClock, Elected: s.noteElection, Stages: c.Stages,
