@@ -31,7 +31,7 @@ It keeps no traces and no tombstones, which would cost rows for the whole namesp
 | mirrors | See below. |
 | a mixed cluster | It needs level 3. 120cca21's clients read it by its name. They, and S3 tools, [may list only within the folder](bug-folder-snapshot-passes-for-whole.md). |
 
-**Not built: a mirror of a snapshot whose version has expired.** The feed gives whole versions, each as its difference from the last. A skip to
+**Not built here, but in [444](444-a-folders-snapshot-without-its-version.md): a mirror of a snapshot whose version has expired.** The feed gives whole versions, each as its difference from the last. A skip to
 the folder alone would leave the mirror with a head that is wrong outside the folder, and the next skip would have to bring files that were
 born before that head. Dead rows cannot be added afterwards either, since a skip stretches the life of each file that it replaces. So such a
 mirror is refused, by the snapshot's name. A way that should work: import the folder as intents over the empty version, as a branch's are, and

@@ -45,7 +45,7 @@ func (w weight) fits(fileBytes uint64) bool {
 // batcher joins and cuts a feed's parts, whose pages end anywhere.
 type batcher struct {
 	emit func(batch) error
-	// onlyParts is for a branch.
+	// onlyParts is for a branch or a folder's snapshot.
 	onlyParts bool
 
 	whole  []*pb.FeedVersion

@@ -44,8 +44,10 @@ type shipment struct {
 // shipper sends each block that the mirror lacks, once. A block goes whole and by itself, so it is never cut anew.
 type shipper struct {
 	*job
-	branch  string
-	parcels *semaphore.Weighted
+	branch string
+	// snapshot is set if the files are those of a folder's snapshot, whose version cannot be read.
+	snapshot string
+	parcels  *semaphore.Weighted
 	// branchHolder holds all of a branch's blocks until the mirror is finished, since a branch is begun anew after a fault.
 	branchHolder func() (string, error)
 	// begunHolder is that transaction, once there is one.
@@ -76,8 +78,8 @@ func (sh *shipper) releaseBranch(ctx context.Context) {
 	}
 }
 
-func refOf(version *pb.FeedVersion, branch string) string {
-	return cmp.Or(branch, client.VersionRef(version.Entry.GetVersion()))
+func (sh *shipper) refOf(version *pb.FeedVersion) string {
+	return cmp.Or(sh.branch, sh.snapshot, client.VersionRef(version.Entry.GetVersion()))
 }
 
 // plan must be called in the order of the batches.
@@ -202,9 +204,12 @@ func (sh *shipper) fetch(ctx context.Context, pieces []*piece) error {
 
 func (sh *shipper) fetchFiles(ctx context.Context, pieces []*piece) error {
 	for len(pieces) > 0 {
-		request := &pb.ReadFilesRequest{Namespace: sh.Source}
+		request := &pb.ReadFilesRequest{Namespace: sh.Source, Ref: sh.snapshot}
 		for _, p := range pieces[:pathsInRequest(pieces, func(p *piece) string { return p.file.Path })] {
-			request.Paths, request.Versions = append(request.Paths, p.file.Path), append(request.Versions, p.version.Entry.GetVersion())
+			request.Paths = append(request.Paths, p.file.Path)
+			if sh.snapshot == "" {
+				request.Versions = append(request.Versions, p.version.Entry.GetVersion())
+			}
 		}
 		answer, err := ask[pb.ReadFilesResponse](ctx, sh.source, "ReadFiles", request)
 		if err != nil {
@@ -230,7 +235,7 @@ func (sh *shipper) fetchRange(ctx context.Context, p *piece) (err error) {
 	if p.data != nil {
 		return nil
 	}
-	file := client.Address{Namespace: sh.Source, Ref: refOf(p.version, sh.branch), Path: p.file.Path}
+	file := client.Address{Namespace: sh.Source, Ref: sh.refOf(p.version), Path: p.file.Path}
 	options := client.ReadOptions{Offset: int64(p.offset), Length: int64(p.block.Size), Large: p.block.Size > client.MaxBatchedBytes}
 	p.data, _, err = sh.From.Read(sh.source.bind(ctx), file, options)
 	if sh.replaced != nil && (metChange(err) || errs.Is(err, errs.Invalid) || err == nil && fmt.Sprintf("%x", sha256.Sum256(p.data)) != p.block.Sha256) {
@@ -272,7 +277,7 @@ func (sh *shipper) checkLost(ctx context.Context, p *piece, err error) error {
 		return sh.source.blamed(err)
 	}
 	now := &pb.FeedChange{File: &pb.File{Path: p.file.Path}}
-	if err := sh.source.stat(ctx, refOf(p.version, sh.branch), now); err != nil {
+	if err := sh.source.stat(ctx, sh.refOf(p.version), now); err != nil {
 		return err
 	}
 	p.lost = now.File.Size == p.file.Size && slices.EqualFunc(now.File.Blocks, p.file.Blocks, sameBlock)

@@ -1,6 +1,8 @@
 package mirror_test
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"strings"
 	"testing"
@@ -48,4 +50,100 @@ func TestAClientThatKnowsNoFoldersSnapshotsIsNotShownOneAsAWholeTree(t *testing.
 	if paths := s.paths("cited"); len(paths) != 1 {
 		t.Errorf("this build's client lists %v", paths)
 	}
+}
+
+// citeFolders makes a history in which files come and go between the snapshots of folders, of which some lie within others.
+func (s site) citeFolders(random *rand.Rand) (folders map[string]string) {
+	folders = map[string]string{}
+	has := map[string]bool{}
+	for i := range 24 {
+		changes := []client.Change{put("a/b/always", fmt.Sprint(i)), put("c/always", strings.Repeat(fmt.Sprint(i), 2*blockBytes))}
+		for _, path := range []string{"a/1", "a/2", "a/b/1", "a/b/2", "ab", "c/1"} {
+			switch n := random.IntN(5); {
+			case n == 0 && has[path]:
+				changes, has[path] = append(changes, client.Delete(path)), false
+			case n == 1:
+				changes, has[path] = append(changes, put(path, fmt.Sprint(path, i))), true
+			}
+		}
+		s.commit(changes...)
+		if i%8 == 3 {
+			s.snapshot(fmt.Sprint("whole-", i))
+		}
+		for twin := range random.IntN(3) {
+			name, folder := fmt.Sprint("part-", i, "-", twin), []string{"a/", "a/b/", "c/"}[random.IntN(3)]
+			s.must(s.CreateFolderSnapshot(s.t.Context(), at("", folder), name))
+			folders[name] = folder
+		}
+	}
+	return folders
+}
+
+func TestFoldersSnapshotsComeWithoutTheirVersionsAndGoWithAllTheirBytes(t *testing.T) {
+	t.Parallel()
+	sites, ctx := newSites(t, 3), t.Context()
+	from := sites[0]
+	from.create()
+	folders := from.citeFolders(rand.New(rand.NewPCG(1, 2)))
+	from.commit(put("last", "1"))
+	from.keep(1)
+	for i, to := range sites[1:] {
+		imports := 0
+		for !to.bringUntil(sites[i], func() bool { imports++; return imports%17 == 0 }) {
+			to.wantClean()
+		}
+		to.wantSame(from)
+	}
+	to := sites[1]
+	for name, folder := range folders {
+		for _, s := range []site{from, to} {
+			s.commit(client.Restore(folder, name), client.Copy(folder, "copy/"+name+"/").Recursive().FromRef(name))
+		}
+		wantEqual(t, "the tree after a rollback to "+name, from, to, func(s site) (contents []string) {
+			for _, file := range s.files("") {
+				contents = append(contents, fmt.Sprint(file.Path, file.Blocks))
+			}
+			return contents
+		})
+		wantEqual(t, "S3's versions of "+name, from, to, func(s site) int {
+			return strings.Count(s.s3("GET", "--"+name+"?versions&prefix="+folder, ""), "<Version>")
+		})
+		hold, err := to.Begin(ctx, "tiles", client.BeginOptions{ReadOnly: true, Ref: name})
+		must(t, err)
+		must(t, to.DeleteSnapshot(ctx, "tiles", name))
+		if got, want := fmt.Sprint(to.paths(hold.Ref)), fmt.Sprint(from.paths(name)); got != want {
+			t.Errorf("a hold on %s, which has been removed, has %s, want %s", name, got, want)
+		}
+		to.wantClean()
+		must(t, hold.Abort(ctx))
+	}
+	for _, name := range []string{"whole-3", "whole-11", "whole-19"} {
+		must(t, to.DeleteSnapshot(ctx, "tiles", name))
+	}
+	to.commit(client.Delete("").Recursive())
+	to.await("the release of every block", func(client.Namespace) bool {
+		audit, err := to.Audit(ctx, "tiles")
+		return err != nil || !audit.Clean || audit.Blocks == 0
+	})
+	to.wantClean()
+}
+
+func TestAFoldersSnapshotComesAfterTheMirrorsOwnRetentionHasPassedItsVersion(t *testing.T) {
+	from, to := newPair(t)
+	from.commit(put("june/a", "old"), put("june/b/c", "old"))
+	from.commit(put("june/a", "new"), client.Delete("june/b/c"))
+	to.catchUp(from)
+	to.keep(1)
+	from.must(from.CreateFolderSnapshot(t.Context(), at("v1", "june/"), "late"))
+	to.awaitLevel()
+	to.wantSameAt(from, "late")
+	to.must(to.promote(true))
+	_, err := to.CreateFolderSnapshot(t.Context(), at("late", "june/b/"), "part")
+	wantError(t, err, client.Invalid, "without its version")
+	to.must(to.CreateFolderSnapshot(t.Context(), at("late", "june/"), "again"))
+	must(t, to.DeleteSnapshot(t.Context(), "tiles", "late"))
+	if data, _, err := to.Read(t.Context(), at("again", "june/b/c"), client.ReadOptions{}); err != nil || string(data) != "old" {
+		t.Errorf("a second name for it gives %q and %v", data, err)
+	}
+	to.wantClean()
 }

@@ -47,7 +47,7 @@ func (j *job) bringHealed(ctx context.Context, source *pb.Namespace, named *name
 // sendAgain takes versions of one path each, and passes over those that the source no longer keeps.
 func (sh *shipper) sendAgain(ctx context.Context, files []*pb.FeedVersion) error {
 	err := forEach(ctx, files, func(ctx context.Context, file *pb.FeedVersion) error {
-		if err := sh.source.stat(ctx, refOf(file, sh.branch), file.Changes[0]); !errs.Is(err, errs.NotFound) {
+		if err := sh.source.stat(ctx, sh.refOf(file), file.Changes[0]); !errs.Is(err, errs.NotFound) {
 			return err
 		}
 		return nil

@@ -94,13 +94,16 @@ func (j *job) lacking(ctx context.Context, snapshots []*pb.Snapshot) ([]*pb.Snap
 func (j *job) bringSnapshots(ctx context.Context, snapshots []*pb.Snapshot, head uint64) error {
 	snapshots, _ = partition(snapshots, func(s *pb.Snapshot) bool { return s.Version <= head })
 	snapshots, err := j.lacking(ctx, snapshots)
+	if err == nil {
+		snapshots, err = j.bringFoldersAlone(ctx, snapshots)
+	}
 	if err != nil {
 		return err
 	}
 	slices.SortFunc(snapshots, func(a, b *pb.Snapshot) int { return cmp.Compare(a.Version, b.Version) })
 	for some := range slices.Chunk(snapshots, snapshotsAtOnce) {
 		for i, snapshot := range some {
-			if !snapshot.Removed && j.hasLetExpire(ctx, snapshot.Version, head) {
+			if !snapshot.Removed && snapshot.Folder == "" && j.hasLetExpire(ctx, snapshot.Version, head) {
 				// That cannot come again. The name is taken all the same, so that it never means anything else here.
 				some[i] = &pb.Snapshot{Name: snapshot.Name, Version: snapshot.Version, CreatedUnixMs: snapshot.CreatedUnixMs, Removed: true}
 			}

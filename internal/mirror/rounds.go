@@ -131,9 +131,6 @@ func (p *pass) skipExpired(ctx context.Context, t *transfer, source *pb.Namespac
 	if err == nil {
 		named.kept, err = p.source.listKept(ctx, source)
 	}
-	if err == nil {
-		err = checkFoldersCanCome(named, t.head, p.oldest)
-	}
 	if err != nil {
 		return err
 	}

@@ -2,15 +2,13 @@ package mirror
 
 import (
 	"context"
-	"hash"
 	"slices"
 
 	"github.com/tidewater-imaging/varve/client"
-	"github.com/tidewater-imaging/varve/internal/base/errs"
 	pb "github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
-// This file brings the versions that thinning keeps, and snapshots of single folders.
+// This file brings the versions that thinning keeps.
 
 // keptAtOnce is the most that a page of the log has, and that an import takes.
 const keptAtOnce = 1000
@@ -50,40 +48,10 @@ func (j *job) bringKept(ctx context.Context, kept []*pb.Kept, head uint64) error
 	return nil
 }
 
-// checkFoldersCanCome refuses a skip between two versions that would pass a folder's snapshot. A feed gives only whole versions.
-func checkFoldersCanCome(n named, after, before uint64) error {
-	whole := n.between(after, before)
-	for _, snapshot := range n.snapshots {
-		passed := snapshot.Version > after && snapshot.Version < before && !slices.Contains(whole, snapshot.Version)
-		if passed && snapshot.Folder != "" && !snapshot.Removed {
-			return errFolderCannotCome(snapshot)
-		}
-	}
-	return nil
-}
-
-func errFolderCannotCome(snapshot *pb.Snapshot) error {
-	return errs.New(errs.Invalid, "%s is a snapshot of one folder, whose version %d has expired, so no mirror can be given it any more; "+
-		"save its files with `varve get -r`, and remove it at the source", snapshot.Name, snapshot.Version)
-}
-
 // compareSnapshot checks what the mirror is about to give a name. The source may keep only the folder of a folder's snapshot.
 func (j *job) compareSnapshot(ctx context.Context, snapshot *pb.Snapshot) error {
 	if snapshot.Folder == "" {
 		return j.explainSkipped(ctx, snapshot.Name, snapshot.Version, j.compare(ctx, snapshot.Version))
 	}
-	if errs.Is(j.mirror.checkRetained(ctx, snapshot.Version), errs.NotFound) {
-		return errFolderCannotCome(snapshot)
-	}
-	refs := map[*site]string{j.source: snapshot.Name, j.mirror: client.VersionRef(snapshot.Version)}
-	equal, err := j.sumBoth(ctx, func(ctx context.Context, s *site, sum hash.Hash) error {
-		return s.listUnder(ctx, refs[s], snapshot.Folder, func(page *pb.ListResponse) error {
-			addTo(sum, page.Files)
-			return nil
-		})
-	})
-	if err == nil && !equal {
-		return errs.New(errs.Damaged, "%s of the mirror differs from the source's; begin again after `varve mirror rm %s`", snapshot.Name, j.Name)
-	}
-	return err
+	return j.compareFolder(ctx, snapshot, client.VersionRef(snapshot.Version))
 }

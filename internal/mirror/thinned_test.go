@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/client"
-	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/internal/mirror"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -97,7 +96,7 @@ func TestThinnedHistoryReadsAlikeThroughDatesAndS3AndInAMirror(t *testing.T) {
 	to.wantClean()
 }
 
-func TestAFoldersSnapshotIsMirroredOrTheMirrorIsRefused(t *testing.T) {
+func TestAFoldersSnapshotIsMirroredBeforeAndAfterItsVersionExpires(t *testing.T) {
 	sites := newSites(t, 3)
 	from, early, late := sites[0], sites[1], sites[2]
 	from.create()
@@ -113,7 +112,6 @@ func TestAFoldersSnapshotIsMirroredOrTheMirrorIsRefused(t *testing.T) {
 	from.keep(1)
 	early.keep(1)
 	early.wantSame(from)
-	_, err := once(t.Context(), from, late)
-	knownbug.Expect(t, "folder-snapshot-refuses-a-mirror", err != nil, "a new mirror is refused once the snapshot's version has expired")
-	wantError(t, err, client.Invalid, "cited is a snapshot of one folder")
+	late.bring(from)
+	late.wantSame(from)
 }

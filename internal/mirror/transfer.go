@@ -15,7 +15,7 @@ import (
 // batchesAhead have their blocks sent while an earlier one is being imported.
 const batchesAhead = 8
 
-// transfer imports versions, or one branch, and knows where the mirror stands.
+// transfer imports versions, or one branch or folder's snapshot, and knows where the mirror stands.
 type transfer struct {
 	*job
 	head uint64
@@ -24,6 +24,8 @@ type transfer struct {
 	staged      *pb.StagedVersion
 	// skips is set while it goes past versions that have expired at the source.
 	skips bool
+	// folder is the snapshot that is being brought without its version.
+	folder *pb.Snapshot
 	// branch is the name of the one that is being brought, which is also its transaction.
 	branch   string
 	branchID uint64
@@ -36,6 +38,7 @@ type transfer struct {
 func (t *transfer) run(outer context.Context, read func(context.Context, sink) error) error {
 	group, ctx := errgroup.WithContext(outer)
 	queue, blocks := make(chan *shipment, batchesAhead), newShipper(ctx, t.job, t.branch)
+	blocks.snapshot = t.folder.GetName()
 	if t.follows {
 		blocks.replaced, blocks.fresh = &sync.Map{}, t.fresh
 	}
@@ -43,7 +46,7 @@ func (t *transfer) run(outer context.Context, read func(context.Context, sink) e
 	var readErr error
 	group.Go(func() error {
 		defer close(queue)
-		b := &batcher{onlyParts: t.branch != "", emit: func(next batch) error {
+		b := &batcher{onlyParts: t.branch != "" || t.folder != nil, emit: func(next batch) error {
 			s := blocks.plan(next)
 			group.Go(func() error { blocks.send(ctx, s); return nil })
 			select {
@@ -104,7 +107,8 @@ func (t *transfer) importBatch(ctx context.Context, b batch) error {
 }
 
 func (t *transfer) importPart(ctx context.Context, part *pb.FeedVersion) (err error) {
-	if part.From == "" && t.branch == "" {
+	makesVersion := t.branch == "" && t.folder == nil
+	if part.From == "" && makesVersion {
 		t.transaction, err = t.begin(ctx)
 		if err == nil && t.skips {
 			err = t.keepOwn(ctx)
@@ -113,8 +117,8 @@ func (t *transfer) importPart(ctx context.Context, part *pb.FeedVersion) (err er
 			return err
 		}
 	}
-	step := &pb.ImportRequest_Part{Part: &pb.ImportPart{Transaction: t.transaction, BranchId: t.branchID, Part: part}}
-	if _, err := t.apply(ctx, &pb.ImportRequest{Step: step}); err != nil || t.branch != "" {
+	step := &pb.ImportRequest_Part{Part: &pb.ImportPart{Transaction: t.transaction, BranchId: t.branchID, Part: part, OfFolder: t.folder}}
+	if _, err := t.apply(ctx, &pb.ImportRequest{Step: step}); err != nil || !makesVersion {
 		return err
 	}
 	if t.staged = (&pb.StagedVersion{Entry: part.Entry, Next: part.Next, Gaps: part.Gaps}); part.Next == "" {

@@ -71,11 +71,11 @@ func changesOf(r *varvepb.ImportRequest) []*varvepb.FeedChange {
 }
 
 // confirmImport has the stores read the blocks of the versions that a step would make (rule 3). Those of a staged version are read
-// when it commits. A branch's may be too many to wait for, and are looked for as a copy's are.
+// when it commits. Those of a branch or a folder's snapshot may be too many to wait for, and are looked for as a copy's are.
 func (r *request) confirmImport(ctx context.Context, imported *pb.Import) error {
 	var verification packs.Verification
 	confirm := r.pl.asker.Into(&verification).Sound
-	if imported.Request.GetPart().GetBranchId() != 0 {
+	if imported.Request.GetPart().GetBranchId() != 0 || imported.Request.GetPart().GetOfFolder() != nil {
 		confirm = r.pl.asker.Into(&verification).Present
 	} else if imported.Request.GetVersions() == nil {
 		return nil

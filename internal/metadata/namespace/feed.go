@@ -71,7 +71,7 @@ func (q query) readFeed(asked *varvepb.FeedRequest) (*varvepb.FeedResponse, erro
 		q.header.Mirror = nil // Its importer compares what it has brought.
 	}
 	if asked.GetSkipTo() != "" {
-		return page.FeedResponse, q.feedSkipping(page, after, from, asked.SkipTo)
+		return page.FeedResponse, q.feedSkipping(page, after, from, asked.SkipTo, asked.OfFolder)
 	}
 	if _, err := tree.Retained(q.rows, h, after); err != nil {
 		return nil, err
@@ -97,12 +97,12 @@ func (q query) readFeed(asked *varvepb.FeedRequest) (*varvepb.FeedResponse, erro
 }
 
 // feedSkipping gives all that has changed up to a ref as if one commit had done it. Each file has its own version and time.
-func (q query) feedSkipping(page *feedPage, after uint64, from, ref string) error {
+func (q query) feedSkipping(page *feedPage, after uint64, from, ref string, ofFolder bool) error {
 	t, err := q.tree(ref)
 	switch {
 	case err != nil:
 		return err
-	case t.Folder != "":
+	case t.Folder != "" && (!ofFolder || after != q.header.Origin):
 		return errs.New(errs.Invalid, "%s has only the folder %q, and a feed gives whole versions", ref, t.Folder)
 	case q.answer.Branch && t.Version != after:
 		return errs.New(errs.Conflict, "the branch %s begins at version %d, and not at %d", ref, t.Version, after)

@@ -31,6 +31,9 @@ func (s step) sourceOfSnapshot(create *pb.CreateSnapshot) (tree.Tree, error) {
 	if err == nil && !strings.HasPrefix(folder, source.Folder) {
 		err = errOutside(create.Ref, source.Folder, folder)
 	}
+	if err == nil && source.OnlyLayers && folder != source.Folder {
+		err = errs.New(errs.Invalid, "%s came from a mirror's source without its version, so no snapshot can be made of a part of it; copy that part, and cite the copy", create.Ref)
+	}
 	source.Folder = folder
 	return source, err
 }

@@ -76,6 +76,9 @@ func (s step) importPart(imported *varvepb.ImportPart) *pb.Result {
 		return apply.Failed(err)
 	}
 	t := lease.Transaction
+	if imported.OfFolder != nil {
+		return s.importFolderPart(lease, imported.OfFolder, part)
+	}
 	if t.Branch && lease.Id != imported.BranchId {
 		return apply.Failed(errOutOfStep(s.Header))
 	} else if t.Branch && len(imported.BranchSums) > 0 {
@@ -124,7 +127,7 @@ func (s step) enterImported(lease *pb.Lease, part *varvepb.FeedVersion) (_ []*pb
 // checkTurn is nil for the first part of a version that follows the head, in a new transaction, or for the next part of the staged one.
 func (s step) checkTurn(t *pb.Transaction, part *varvepb.FeedVersion) error {
 	h, m := s.Header, s.Header.Mirror
-	begins := part.From == "" && t.Intents == 0 && t.Kind == pb.Transaction_KIND_LONG
+	begins := part.From == "" && t.Intents == 0 && t.Kind == pb.Transaction_KIND_LONG && t.LayerOf == nil
 	goesOn := part.From != "" && t.Ref == m.Transaction && part.From == m.Staged.GetNext() && part.Entry.GetVersion() == m.Staged.GetEntry().GetVersion()
 	switch {
 	case s.commitsInPieces():

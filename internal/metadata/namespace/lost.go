@@ -29,12 +29,16 @@ func listLost(rows *tables.Reader, h *pb.Header, from []byte, unmarked []uint32,
 	cursor := rows.Scan(from, tables.After(from[:1]))
 	defer cursor.Close()
 	branchOf, listedBlocks := branchNames(rows), 0
+	var layers map[uint64]uint64
+	if from[0] == schema.Intents {
+		rows.Uncounted(func() { layers = tree.FolderLayers(rows) })
+	}
 	for ; cursor.Valid(); cursor.Next() {
 		if len(page.Files) >= tree.DefaultPageFiles || listedBlocks >= MaxFileBlocks || schema.PageIsSpent(rows) && !bytes.Equal(cursor.Key(), from) {
 			page.Next = bytes.Clone(cursor.Key())
 			return page
 		}
-		eachFileIn(rows, h, cursor, branchOf, func(file *pb.File, found *varvepb.LostFile) {
+		eachFileIn(rows, h, cursor, branchOf, layers, func(file *pb.File, found *varvepb.LostFile) {
 			if uneven && isEven(file.GetBlocks(), h.Settings.GetBlockSize()) {
 				return
 			}
@@ -55,7 +59,7 @@ func listLost(rows *tables.Reader, h *pb.Header, from []byte, unmarked []uint32,
 }
 
 // eachFileIn visits the files of a row, and says where each is to be found.
-func eachFileIn(rows *tables.Reader, h *pb.Header, row *tables.Cursor, branchOf func(uint64) string, visit func(*pb.File, *varvepb.LostFile)) {
+func eachFileIn(rows *tables.Reader, h *pb.Header, row *tables.Cursor, branchOf func(uint64) string, layers map[uint64]uint64, visit func(*pb.File, *varvepb.LostFile)) {
 	switch key, file := row.Key(), (&pb.File{}); {
 	case key[0] == schema.Files:
 		row.Read(file)
@@ -70,6 +74,10 @@ func eachFileIn(rows *tables.Reader, h *pb.Header, row *tables.Cursor, branchOf 
 			visit(file, &varvepb.LostFile{Path: strings.Clone(changed.Path), FromVersion: file.Birth, UntilVersion: death})
 			return true
 		})
+	case key[0] == schema.Intents && layers[schema.NumberOf(key)] != 0:
+		intent := &pb.Intent{}
+		row.Read(intent)
+		visit(intent.File, &varvepb.LostFile{Path: string(key[schema.NumberedBytes:]), FromVersion: intent.ImportedVersion, UntilVersion: layers[schema.NumberOf(key)] + 1})
 	case key[0] == schema.Intents && branchOf(schema.NumberOf(key)) != "":
 		intent := &pb.Intent{}
 		row.Read(intent)

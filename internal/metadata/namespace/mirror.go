@@ -109,6 +109,9 @@ func (s step) importStep(command *pb.Import, id *varvepb.RequestId) *pb.Result {
 	case *varvepb.ImportRequest_Part:
 		return s.importPart(step.Part)
 	case *varvepb.ImportRequest_Snapshots:
+		if step.Snapshots.GetTransaction() != "" {
+			return s.importFolderSnapshot(step.Snapshots)
+		}
 		return s.importSnapshots(step.Snapshots.GetSnapshots())
 	case *varvepb.ImportRequest_Kept:
 		return s.importKept(step.Kept.GetListed())
@@ -143,8 +146,16 @@ func (s step) importSnapshots(snapshots []*varvepb.Snapshot) *pb.Result {
 			return apply.Failed(err)
 		}
 	}
+	return s.addImported(snapshots)
+}
+
+func (s step) hasSnapshotName(name string) bool {
+	return schema.Marked(s.Rows, schema.TextKey(schema.Snapshots, name))
+}
+
+func (s step) addImported(snapshots []*varvepb.Snapshot) *pb.Result {
 	for _, snapshot := range snapshots {
-		if !schema.Marked(s.Rows, schema.TextKey(schema.Snapshots, snapshot.Name)) {
+		if !s.hasSnapshotName(snapshot.Name) {
 			s.addSnapshot(snapshot.Name, &pb.Snapshot{
 				Version: snapshot.Version, UnixMs: snapshot.CreatedUnixMs, CommittedUnixMs: snapshot.CommittedUnixMs, Deleted: snapshot.Removed,
 				Folder: snapshot.Folder, Labels: snapshot.Labels,
@@ -158,6 +169,14 @@ func (s step) importSnapshots(snapshots []*varvepb.Snapshot) *pb.Result {
 }
 
 func (s step) checkImportedSnapshot(snapshot *varvepb.Snapshot) error {
+	err := s.checkImportedName(snapshot)
+	if err == nil && !snapshot.Removed {
+		_, err = tree.Resolve(s.Rows, s.Header, names.VersionRef(snapshot.Version))
+	}
+	return err
+}
+
+func (s step) checkImportedName(snapshot *varvepb.Snapshot) error {
 	name, earlier := snapshot.GetName(), &pb.Snapshot{}
 	switch {
 	case !names.IsName(name) && !names.IsDayName(name) || snapshot.Version < s.Header.Origin:
@@ -168,11 +187,8 @@ func (s step) checkImportedSnapshot(snapshot *varvepb.Snapshot) error {
 		return errs.New(errs.Invalid, "%.80q cannot name a snapshot of the folder %.200q", name, snapshot.Folder)
 	case tree.NamesBranch(s.Rows, name) || s.Rows.Get(schema.TextKey(schema.Snapshots, name), earlier) && earlier.Version != snapshot.Version:
 		return errs.New(errs.Conflict, "the name %q means something else in the mirror", name)
-	case snapshot.Removed:
-		return nil
 	}
-	_, err := tree.Resolve(s.Rows, s.Header, names.VersionRef(snapshot.Version))
-	return err
+	return nil
 }
 
 // finishMirror makes no version, so that the log stays the source's. It leaves a gap for the next commit to step over.

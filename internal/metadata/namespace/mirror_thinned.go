@@ -15,7 +15,8 @@ import (
 // ImportsThinned reports whether a step brings thinning or a folder's snapshot, and so needs level 3.
 func ImportsThinned(r *varvepb.ImportRequest) bool {
 	ofFolder := func(snapshot *varvepb.Snapshot) bool { return snapshot.GetFolder() != "" }
-	return r.GetKept() != nil || slices.ContainsFunc(r.GetSnapshots().GetSnapshots(), ofFolder) || NamesThinning(r.GetFinish().GetSettings())
+	bringsLayer := r.GetPart().GetOfFolder() != nil || r.GetSnapshots().GetTransaction() != ""
+	return r.GetKept() != nil || bringsLayer || slices.ContainsFunc(r.GetSnapshots().GetSnapshots(), ofFolder) || NamesThinning(r.GetFinish().GetSettings())
 }
 
 // importKept pins the versions that the source's thinning keeps, before a skip lets them expire here.

@@ -172,6 +172,9 @@ func (q query) tree(ref string) (tree.Tree, error) {
 	if lease.Transaction.Upload != nil {
 		return tree.Tree{}, errUpload(ref)
 	}
+	if lease.Transaction.LayerOf != nil { // Its importer compares it with the source.
+		return tree.Of(q.rows, q.header, lease), nil
+	}
 	if q.header.Mirror != nil && lease.Transaction.Kind != pb.Transaction_KIND_READ_ONLY {
 		return tree.Tree{}, errs.New(errs.Conflict, "%s may not be whole until the mirror is finished, and cannot be read before", ref)
 	}

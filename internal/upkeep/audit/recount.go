@@ -35,6 +35,8 @@ type pass struct {
 	pinned, bases []uint64
 	// folderPins has the versions at which each folder is pinned, in order.
 	folderPins map[string][]uint64
+	// layers are the ended leases whose intents are the files of a pinned folder.
+	layers map[uint64]bool
 	// thinning is what the header should say of that.
 	thinning pb.Thinning
 	// slices are those of the pack that a block's row named last.
@@ -57,7 +59,7 @@ func recount(ctx context.Context, rows *tables.Reader, r report) {
 	}
 	read := func(r report) {
 		p := &pass{report: r, ledger: l, rows: rows, header: header, transactions: map[uint64]bool{}, cleanups: map[string][]byte{}}
-		p.stores = map[uint32]*pb.Store{}
+		p.stores, p.layers = map[uint32]*pb.Store{}, map[uint64]bool{}
 		p.run(ctx)
 	}
 	read(r)
@@ -68,8 +70,9 @@ func recount(ctx context.Context, rows *tables.Reader, r report) {
 }
 
 func (p *pass) run(ctx context.Context) {
-	// Leases and cleanups come first, since they are what other rows are accounted for by.
+	// Leases, layers and cleanups come first, since they are what other rows are accounted for by.
 	p.scan(ctx, tableLeases, tableLeases+1, p.lease)
+	p.scan(ctx, tableFolderPins, tableFolderPins+1, p.layer)
 	p.scan(ctx, tableCleanups, tableCleanups+1, p.cleanup)
 	// Keys that begin with a zero byte are Raft's.
 	p.scan(ctx, 1, 0xff, p.row)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
@@ -20,11 +21,25 @@ func (p *pass) folderPin(key []byte, pin *pb.Pin) {
 		p.folderPins = map[string][]uint64{}
 	}
 	folder := string(key[afterNumber:])
-	p.folderPins[folder] = append(p.folderPins[folder], numberAt(key, 0))
+	if pin.Layer == 0 {
+		p.folderPins[folder] = append(p.folderPins[folder], numberAt(key, 0))
+	}
 	p.take(bookPins, key, pin.Count)
 	if pin.Count == 0 || numberAt(key, 0) > p.header.Head || key[len(key)-1] != '/' {
 		p.fault("%s keeps nothing", describe(key))
 	}
+}
+
+// layer notes the lease whose intents a folder's pin has adopted. No other pin, and no transaction, may let go of those.
+func (p *pass) layer(key []byte, cursor *tables.Cursor) {
+	lease := decode[pb.Pin](cursor).Layer
+	if lease == 0 {
+		return
+	}
+	if p.layers[lease] || p.transactions[lease] {
+		p.fault("%s shares the files of lease %d", describe(key), lease)
+	}
+	p.layers[lease] = true
 }
 
 // folderKeeps reports whether the pin of some folder has a dead file. Those pins have been read.

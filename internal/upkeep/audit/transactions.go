@@ -79,6 +79,9 @@ func (p *pass) outcome(key []byte, outcome *pb.TransactionOutcome) {
 func (p *pass) intent(key []byte, intent *pb.Intent) {
 	p.references(key, intent.File)
 	lease, path := numberAt(key, 0), key[afterNumber:]
+	if p.layers[lease] {
+		return
+	}
 	if p.transactions[lease] {
 		p.add(bookIntents, keyOf(tableLeases, lease), 1)
 	}
@@ -139,7 +142,7 @@ func (p *pass) cleanup(key []byte, cursor *tables.Cursor) {
 func (p *pass) ownerIsGone(table byte, owner uint64) bool {
 	switch table {
 	case tableIntents:
-		return !p.transactions[owner] && owner != p.header.StagedCommit.GetLease()
+		return !p.transactions[owner] && !p.layers[owner] && owner != p.header.StagedCommit.GetLease()
 	case tableClaims, tableChanges, tableHolds:
 		return !p.transactions[owner]
 	}

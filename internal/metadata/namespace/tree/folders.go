@@ -46,6 +46,9 @@ func FolderSnapshot(rows *tables.Reader, h *pb.Header, ref string) *pb.Snapshot 
 
 // AtFolder returns the files that a folder's pin keeps.
 func AtFolder(rows *tables.Reader, h *pb.Header, pin *pb.FolderPin) Tree {
+	if lease := LayerOf(rows, pin); lease != 0 {
+		return layerTree(rows, h, pin, lease)
+	}
 	t := At(rows, h, pin.Version)
 	t.Folder = pin.Folder
 	return t
@@ -92,7 +95,11 @@ func (p *Pins) loadFolders(rows *tables.Reader) {
 	cursor := rows.ScanPrefix(schema.TableKey(schema.FolderPins))
 	defer cursor.Close()
 	for ; cursor.Valid(); cursor.Next() {
-		p.noteFolder(&pb.FolderPin{Version: schema.NumberOf(cursor.Key()), Folder: PathOf(cursor, schema.NumberedBytes, 0)}, true)
+		row := &pb.Pin{}
+		cursor.Read(row)
+		if row.Layer == 0 {
+			p.noteFolder(&pb.FolderPin{Version: schema.NumberOf(cursor.Key()), Folder: PathOf(cursor, schema.NumberedBytes, 0)}, true)
+		}
 	}
 }
 
@@ -133,7 +140,9 @@ func (s *Step) PinFolder(pin *pb.FolderPin) {
 	s.Rows.Get(folderPinKey(pin), row)
 	row.Count++
 	s.Batch.Put(folderPinKey(pin), row)
-	s.pins.noteFolder(pin, true)
+	if row.Layer == 0 {
+		s.pins.noteFolder(pin, true)
+	}
 }
 
 // UnpinFolder is the inverse. What died after the next pin of a whole version, or of the same folder, is that one's to let go.
@@ -149,6 +158,10 @@ func (s *Step) UnpinFolder(pin *pb.FolderPin) {
 		return
 	}
 	s.Batch.Delete(folderPinKey(pin))
+	if row.Layer != 0 {
+		s.AddCleanup(schema.NumberKey(schema.Intents, row.Layer))
+		return
+	}
 	s.pins.noteFolder(pin, false)
 	upTo := min(s.pins.versions.FirstFrom(pin.Version), s.Header.Oldest)
 	if later := s.pins.folders[pin.Folder]; later != nil {

@@ -28,6 +28,8 @@ type Tree struct {
 	Folder string
 	// Layers has the topmost first.
 	Layers []Layer
+	// OnlyLayers is set if no living or dead file lies under those.
+	OnlyLayers bool
 	// WithTombstones makes a walk visit every dead file, since no list of changes names those of expired versions.
 	WithTombstones bool
 	// Versions, if set, spares reading a row again for each version in it.
@@ -57,9 +59,12 @@ func At(rows *tables.Reader, h *pb.Header, version uint64) Tree {
 
 // Of returns a transaction's own writes over its base.
 func Of(rows *tables.Reader, h *pb.Header, lease *pb.Lease) Tree {
+	if pin := lease.Transaction.LayerOf; pin != nil {
+		return layerTree(rows, h, pin, lease.Id)
+	}
 	t := At(rows, h, lease.Transaction.Base)
 	if held := lease.Transaction; held.Kind == pb.Transaction_KIND_READ_ONLY && len(held.PinnedFolders) > 0 {
-		t.Folder = held.PinnedFolders[0].Folder
+		t = AtFolder(rows, h, held.PinnedFolders[0])
 	}
 	t.Layers = append([]Layer{{Lease: lease.Id, Birth: Unborn}}, t.Layers...)
 	return t
@@ -118,6 +123,9 @@ func (t Tree) File(path string) *pb.File {
 	}
 	if intent, l := t.Intent(path); intent != nil {
 		return l.File(intent)
+	}
+	if t.OnlyLayers {
+		return nil
 	}
 	living := t.livingFile(path)
 	if living != nil && living.Birth <= t.Version {

@@ -73,7 +73,8 @@ func (p *usagePage) loadSnapshots() {
 	for ; cursor.Valid(); cursor.Next() {
 		snapshot := &pb.Snapshot{}
 		cursor.Read(snapshot)
-		if snapshot.Deleted {
+		hasLayer := snapshot.Folder != "" && LayerOf(p.Rows, &pb.FolderPin{Version: snapshot.Version, Folder: snapshot.Folder}) != 0
+		if snapshot.Deleted || hasLayer {
 			continue
 		}
 		scope := cmp.Or(p.scopes[snapshot.Folder], &snapshotScope{steps: []uint64{0}})

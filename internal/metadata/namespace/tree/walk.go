@@ -42,7 +42,10 @@ func (t Tree) Walk(prefix, from string) *Walk {
 	for _, l := range t.Layers {
 		w.intents = append(w.intents, scan(func(path string) []byte { return schema.NumberTextKey(schema.Intents, l.Lease, path) }))
 	}
-	if t.Version < t.Header.Head {
+	if t.OnlyLayers {
+		w.living.Close()
+		w.living = t.Rows.ScanPrefix(schema.TextKey(schema.Files, historyMark)) // No path has that byte.
+	} else if t.Version < t.Header.Head {
 		w.dead = scan(func(path string) []byte { return schema.TextKey(schema.DeadFiles, path) })
 		if changes := t.Header.Changes - t.changesTo(t.Version); changes <= maxRecentChanges && !t.WithTombstones {
 			w.timeout = 1 + int(changes)/4
@@ -272,7 +275,7 @@ func sameBytes(a, b *pb.File) bool {
 func (t Tree) WalkAllPaths(prefix, from string) *Walk {
 	t.WithTombstones, prefix = true, t.confine(prefix)
 	w := t.Walk(prefix, from)
-	if w.dead == nil {
+	if w.dead == nil && !t.OnlyLayers {
 		w.dead = t.Rows.Scan(schema.TextKey(schema.DeadFiles, prefix), tables.After(schema.TextKey(schema.DeadFiles, prefix)))
 		w.dead.Seek(schema.TextKey(schema.DeadFiles, max(prefix, from)))
 	}
