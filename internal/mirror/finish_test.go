@@ -130,10 +130,10 @@ func TestARepeatHealsAFileThatTheSourceHasAgain(t *testing.T) {
 	from.commit(put("b", "lost for good"))
 	must(t, from.disk.rot([]byte("healed bytes")))
 	must(t, from.disk.rot([]byte("lost for good")))
-	from.disk.spoilWritesOf(nil)
 	if report := to.bring(from); report.LostFiles != 2 {
 		t.Fatalf("the report is %+v", report)
 	}
+	from.disk.spoilWritesOf([]byte("lost for good"))
 	healing, err := from.Begin(t.Context(), "tiles", client.BeginOptions{})
 	must(t, err)
 	must(t, healing.Hold(t.Context(), [][]byte{[]byte("healed bytes")}))

@@ -20,7 +20,7 @@ import (
 type rottingDisk struct {
 	vfs.FS
 	mu     sync.RWMutex
-	rotten []byte
+	rotten [][]byte
 }
 
 type rottingFile struct {
@@ -39,23 +39,27 @@ func (d *rottingDisk) Create(name string, category vfs.DiskWriteCategory) (vfs.F
 func (f rottingFile) WriteAt(data []byte, offset int64) (int, error) {
 	f.disk.mu.RLock()
 	defer f.disk.mu.RUnlock()
-	if i := bytes.Index(data, f.disk.rotten); f.disk.rotten != nil && i >= 0 {
-		data = bytes.Clone(data)
-		data[i] = 0
+	for _, content := range f.disk.rotten {
+		if i := bytes.Index(data, content); i >= 0 {
+			data = bytes.Clone(data)
+			data[i] = 0
+		}
 	}
 	return f.File.WriteAt(data, offset)
 }
 
-// spoilWritesOf takes nil for none.
-func (d *rottingDisk) spoilWritesOf(content []byte) {
+// spoilWritesOf replaces all that was to be spoilt.
+func (d *rottingDisk) spoilWritesOf(contents ...[]byte) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.rotten = content
+	d.rotten = contents
 }
 
 func (d *rottingDisk) rot(content []byte) error {
 	const segments = "/node/store/segments/"
-	d.spoilWritesOf(content)
+	d.mu.Lock()
+	d.rotten = append(d.rotten, content)
+	d.mu.Unlock()
 	names, err := d.List(segments)
 	for _, name := range names {
 		file, err := d.OpenReadWrite(segments+name, vfs.WriteCategoryUnspecified)
@@ -82,7 +86,7 @@ func TestABlockThatRotsBeforeItsImportIsSentAgain(t *testing.T) {
 		if method != "publish" {
 			return send()
 		}
-		to.disk.spoilWritesOf(nil)
+		to.disk.spoilWritesOf()
 		response, err := send()
 		if err == nil && response.StatusCode == http.StatusOK && !uploaded.Swap(true) {
 			if err := to.disk.rot([]byte(content)); err != nil {
@@ -129,7 +133,7 @@ func TestFilesThatTheSourceHealsBeforeTheMirrorIsFinishedAreNotLostThere(t *test
 	for _, content := range contents {
 		must(t, from.disk.rot([]byte(content)))
 	}
-	from.disk.spoilWritesOf(nil)
+	from.disk.spoilWritesOf()
 	var healed atomic.Bool
 	report := to.through(func(method string, send func() (*http.Response, error)) (*http.Response, error) {
 		if method == "ListLost" && !healed.Swap(true) {

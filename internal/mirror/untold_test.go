@@ -157,7 +157,7 @@ func TestARepeatHealsAFileWhoseStoresMayYetReturn(t *testing.T) {
 		_, _, err := to.Read(t.Context(), at("", "a"), client.ReadOptions{})
 		wantError(t, err, client.Damaged, "")
 	}
-	to.disk.spoilWritesOf(nil)
+	to.disk.spoilWritesOf()
 	to.through(func(method string, send func() (*http.Response, error)) (*http.Response, error) {
 		if method != "ListLost" {
 			return send()
