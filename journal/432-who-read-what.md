@@ -18,5 +18,3 @@ across restarts is what Prometheus does already.
 | limited keys | Only an admin of the whole namespace sees its figures. |
 | a full disk | Lines wait in memory, the node warns once, and requests go on. |
 | expiry, branches, quotas, mirrors, backup, a mixed cluster | Nothing is replicated or sent. |
-
-**Not built.** S3's object tags and storage classes are still refused. A tag is changed in place, which a version cannot be, so it needs a design of its own.

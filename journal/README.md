@@ -32,6 +32,7 @@ This index has the main decisions that stand. The other entries are refinements,
 | A repeated job is replayed while its base is kept, and is refused after that. | [338](338-a-late-repeat-is-refused-at-its-beginning.md) |
 | A gateway polls once for all its watchers. | [440](440-watching.md) |
 | A mirror that follows keeps its state in its own log, and holds its source's versions. | [441](441-a-mirror-that-follows.md) |
+| A mirror keeps its own versions across a skip, and takes a folder's snapshot as a layer. | [443](443-a-mirror-keeps-its-history-across-a-skip.md), [444](444-a-folders-snapshot-without-its-version.md) |
 | Labels are a list, and the log decides what a protected namespace takes. | [442](442-labels-and-reviews.md) |
 
 ## Old disks and lost majorities
@@ -90,6 +91,7 @@ This index has the main decisions that stand. The other entries are refinements,
 | All secrets are derived from one token, which changes with no stop. | [49](49-one-token.md), [433](433-rotating-secrets.md) |
 | One function holds every request to a key's limits, and fails closed. | [430](430-limited-keys.md) |
 | Shares and publications are records among the keys. | [431](431-shares-and-publications.md) |
+| S3's tags belong to a version. | [434](434-tags-and-storage-classes.md) |
 | The access log has what was decided, and never a URL. | [432](432-who-read-what.md) |
 | S3 is served on the node's own port, and a multipart upload is a transaction. | [51](51-s3-on-the-nodes-own-port.md), [52](52-multipart-uploads.md) |
 | Python keeps the same rule for doubt as Go, and only `close` publishes a file. | [64](64-python.md), [105](105-only-close-publishes.md), [339](339-fs-transaction-holds-files-back-for-a-branch.md) |

@@ -173,6 +173,8 @@ func doorRows() (rows []row) {
 		{"GET /tiles?versions&prefix=open/&key-marker=hidden-draft&version-id-marker=v3", folderReaders},
 		{"POST /tiles/open-not/hidden?uploads", wholeWriters},
 		{"POST /tiles/open/big?uploads", folderWriters},
+		{"DELETE /tiles/open/a?tagging", folderWriters},
+		{"DELETE /tiles/open-not/a?tagging", wholeWriters},
 		{"DELETE /tiles--TXN/open/none", folderWriters},
 		{"DELETE /tiles--TXN/open-not/none", wholeWriters},
 		{"DELETE /tiles", owners},

@@ -22,6 +22,7 @@ func TestWhatABucketDoes(t *testing.T) {
 		"pages": pagesAreOfOneVersion, "markers": foldersCanBeMarked, "unsupported": whatIsNotSupportedIsRefused, "emptied": onlyAnEmptyBucketIsDeleted,
 		"idle": anUploadLivesWhileItsPartsCome, "expiring": aVersionIsReadWhileAnyRetainedTreeHasIt, "copies": copiesGoBetweenBuckets,
 		"metrics": bucketsMayHaveTheNamesOfTheNodesOwnPaths, "branched": aBranchIsABucket, "moving": aListingOfABranchIsOfOneState,
+		"tagged": tagsBelongToAVersionAndGoWithItsCopies, "mistagged": badTagsChangeNothing, "classes": aClassThatStandardMeetsIsStoredAsThat,
 	} {
 		t.Run(bucket, func(t *testing.T) {
 			t.Parallel()
@@ -181,7 +182,7 @@ func foldersCanBeMarked(u user, c *harness.Cluster) {
 
 func whatIsNotSupportedIsRefused(u user, c *harness.Cluster) {
 	for _, line := range []string{
-		"PUT /a?acl", "PUT ?acl", "PUT /a?tagging", "PUT /a?retention", "PUT /a?legal-hold", "POST /a?restore", "POST /a?select", "DELETE /a?tagging",
+		"PUT /a?acl", "PUT ?acl", "PUT ?tagging", "PUT /a?retention", "PUT /a?legal-hold", "POST /a?restore", "POST /a?select", "DELETE ?tagging",
 		"PUT ?policy", "PUT ?lifecycle", "PUT ?cors", "PUT ?encryption", "GET ?website", "GET ?policy=true", "GET ?unheard-of", "GET ?versionId=v1", "PUT /a?append=true",
 		"GET /a?VersionId=v1", "GET /a?version-id=v1", "GET ?list-type=2&startAfter=a",
 		"DELETE ?policy", "POST ", "OPTIONS /a", "PATCH /a",
@@ -189,7 +190,7 @@ func whatIsNotSupportedIsRefused(u user, c *harness.Cluster) {
 		u.want("NotImplemented", strings.Replace(line, " ", " /unsupported", 1), nil)
 	}
 	for name, value := range map[string]string{
-		"X-Amz-Acl": "public-read", "X-Amz-Server-Side-Encryption": "AES256", "X-Amz-Object-Lock-Mode": "COMPLIANCE", "X-Amz-Tagging": "a=b",
+		"X-Amz-Acl": "public-read", "X-Amz-Server-Side-Encryption": "AES256", "X-Amz-Object-Lock-Mode": "COMPLIANCE",
 		"X-Amz-Storage-Class": "GLACIER", "X-Amz-Write-Offset-Bytes": "3", "Content-Range": "bytes 0-0/2", "If-Unmodified-Since": "Mon, 04 Jan 2027 00:00:00 GMT",
 	} {
 		u.want("NotImplemented", "PUT /unsupported/a", []byte("x"), name, value)

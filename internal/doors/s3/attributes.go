@@ -55,7 +55,9 @@ func (r *request) attributes() (*varvepb.Put, *pb.Object, error) {
 	case len(kept) > commit.MaxKeptHeaderBytes || !utf8.ValidString(kept):
 		return nil, nil, invalidArgument("an object's headers are at most %d bytes of UTF-8", commit.MaxKeptHeaderBytes)
 	}
-	return put, o, nil
+	tags, err := r.givenTags()
+	o.Headers = withTags(o.Headers, tags)
+	return put, o, err
 }
 
 // withoutChunking leaves out the encoding that was the request's and not the object's.
@@ -69,14 +71,6 @@ func metadataList(metadata map[string]string) (list []string) {
 		list = append(list, name, metadata[name])
 	}
 	return list
-}
-
-// getTagging is for the tools that ask before they copy. No object has tags.
-func (r *request) getTagging() error {
-	if _, err := r.find(r.gateway.Reads.Peek, r.address(pb.Detail_DETAIL_OBJECT)); err != nil {
-		return err
-	}
-	return r.reply(s3response.Tagging{})
 }
 
 type checksumAttribute struct {

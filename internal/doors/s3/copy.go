@@ -114,7 +114,7 @@ func (r *request) copyOnce(name string, write func() (*pb.Object, error)) error 
 	asked := r.Header.Clone()
 	maps.DeleteFunc(asked, func(name string, _ []string) bool {
 		return !strings.HasPrefix(name, headerCopySource) && !strings.HasPrefix(name, metadataPrefix) && !strings.HasPrefix(name, checksumPrefix) &&
-			name != "X-Amz-Metadata-Directive" && name != "Content-Type" && !slices.Contains(commit.KeptHeaders(), name)
+			!strings.HasPrefix(name, commit.TagsHeader) && name != "X-Amz-Metadata-Directive" && name != "Content-Type" && !slices.Contains(commit.KeptHeaders(), name)
 	})
 	r.asked = fmt.Sprintf("copy %q %q %q", r.key, r.query.Get("partNumber"), asked)
 	r.keep = func(o *pb.Object) []byte {
@@ -148,9 +148,14 @@ func (r *request) copyObject() (*pb.Object, error) {
 		if put, o, err = r.attributes(); err != nil {
 			return nil, err
 		}
-	} else if s.location == r.location && s.versionID == "" && sameSums {
+	} else if s.location == r.location && s.versionID == "" && sameSums && r.Header.Get(headerStorageClass) == "" {
 		return nil, s3err.GetAPIError(s3err.ErrInvalidCopyDest)
 	}
+	tags, err := r.tagsOfCopy(s.Object().Headers)
+	if err != nil {
+		return nil, err
+	}
+	o.Headers = withTags(o.Headers, tags)
 	change := newPut(r.key, put, o)
 	if s.location == r.location && s.versionID == "" {
 		// It is to change only the attributes, and must not bring the old bytes back over a write that comes between.

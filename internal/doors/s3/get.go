@@ -206,8 +206,12 @@ func setAttributes(h http.Header, d *read.Download, metadata map[string]string) 
 	h.Set("Accept-Ranges", "bytes")
 	h.Set("Content-Type", cmp.Or(d.File.ContentType, "binary/octet-stream"))
 	h.Set("Content-Security-Policy", "sandbox") // Whatever type it claims, a browser must not run it.
-	for name, value := range byTurns(d.Object().Headers) {
+	headers, tags := splitTags(d.Object().Headers)
+	for name, value := range byTurns(headers) {
 		h.Set(name, value)
+	}
+	if tags != "" {
+		h.Set("X-Amz-Tagging-Count", strconv.Itoa(len(decodeTags(tags))))
 	}
 	// Another door takes metadata that no header can hold.
 	missing := 0

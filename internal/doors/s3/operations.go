@@ -51,7 +51,12 @@ func (op *operation) publishes() bool {
 	case http.MethodPost:
 		return op.selector != "uploads"
 	}
-	return op.method == http.MethodDelete && op.on == object && op.selector == ""
+	return op.method == http.MethodDelete && op.on == object && op.selector != "uploadId"
+}
+
+// describesObject reports whether the operation's headers say what an object is to have.
+func (op *operation) describesObject() bool {
+	return op.on == object && (op.method == http.MethodPut && op.selector == "" || op.selector == "uploads")
 }
 
 func operations() []operation {
@@ -84,10 +89,12 @@ func operations() []operation {
 		{get, object, "", reading, access.Read, (*request).getObject},
 		{head, object, "", reading, access.Read, (*request).getObject},
 		{put, object, "uploadId", []string{"partNumber"}, access.Write, (*request).uploadPart},
+		{put, object, "tagging", nil, access.Write, (*request).putTagging},
 		{put, object, "", nil, access.Write, (*request).putObject},
 		{post, object, "uploads", nil, access.Write, (*request).createUpload},
 		{post, object, "uploadId", nil, access.Write, (*request).completeUpload},
 		{del, object, "uploadId", nil, access.Write, (*request).abortUpload},
+		{del, object, "tagging", nil, access.Write, (*request).deleteTagging},
 		{del, object, "", []string{"versionId"}, access.Write, (*request).deleteObject},
 	}
 }
@@ -100,9 +107,10 @@ func supportedHeaders() map[string][]string {
 		"X-Amz-Bucket-Object-Lock-Enabled": {"false", "False"},
 		"X-Amz-Metadata-Directive":         {"COPY", "REPLACE"},
 		"X-Amz-Object-Ownership":           {"BucketOwnerEnforced"},
-		"X-Amz-Storage-Class":              {"STANDARD"},
-		"X-Amz-Tagging":                    {""},
-		"X-Amz-Tagging-Directive":          {"COPY", "REPLACE", "ACCESS"}, // By the last, mc asks a read for tags, of which there are none.
+		"X-Amz-Tagging-Directive":          {"COPY", "REPLACE", "ACCESS"}, // By the last, mc asks a read for tags, and then for them by themselves.
+		commit.TagsHeader:                  nil,
+		// STANDARD gives all that these promise. The archives' classes would have an object restored before it is read.
+		headerStorageClass: {storageClass, "STANDARD_IA", "ONEZONE_IA", "INTELLIGENT_TIERING", "GLACIER_IR", "REDUCED_REDUNDANCY"},
 	}
 	for _, name := range strings.Fields(`Api-Version Bypass-Governance-Retention Content-Sha256 Date Decoded-Content-Length
 		Copy-Source Copy-Source-Range Copy-Source-If-Match Copy-Source-If-None-Match Copy-Source-If-Modified-Since
@@ -117,6 +125,8 @@ const (
 	amzPrefix      = "X-Amz-"
 	metadataPrefix = "X-Amz-Meta-"
 	checksumPrefix = "X-Amz-Checksum-"
+
+	headerStorageClass = "X-Amz-Storage-Class"
 )
 
 func (r *request) findOperation() (*operation, error) {
@@ -175,6 +185,8 @@ func (r *request) checkSupported(op *operation) error {
 			return invalidArgument("%.80s must be given once", name)
 		case isChecksum(name) && (values[0] == "" || r.Header[headerCopySource] != nil):
 			return invalidArgument("%.80s would not be checked, since it is empty or this is a copy", name)
+		case name == commit.TagsHeader && values[0] != "" && !op.describesObject():
+			return notImplemented("the header %.80q here", name)
 		case name == "Content-Range":
 			return notImplemented("writing a part of an object")
 		case !strings.HasPrefix(name, amzPrefix) || strings.HasPrefix(name, metadataPrefix) || strings.HasPrefix(name, checksumPrefix):

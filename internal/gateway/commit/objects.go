@@ -51,7 +51,15 @@ func objectWith(path string, headers map[string]string) (*pb.Object, error) {
 			o.Headers = append(o.Headers, name, value)
 		}
 	}
-	if len(o.Headers) != 2*len(headers) || len(strings.Join(o.Headers, " ")) > MaxKeptHeaderBytes {
+	keptBytes := len(strings.Join(o.Headers, " "))
+	tags, err := CheckTags(headers[TagsHeader])
+	if err != nil {
+		return nil, err
+	}
+	if tags != "" {
+		o.Headers = append(o.Headers, TagsHeader, tags)
+	}
+	if len(o.Headers) != 2*len(headers) || keptBytes > MaxKeptHeaderBytes {
 		return nil, errs.New(errs.Invalid, "the s3_headers of %q must be of %v, and at most %d bytes of text", path, KeptHeaders(), MaxKeptHeaderBytes)
 	}
 	return o, names.CheckPath(path) // The log takes an object's path for that of a folder's marker too.
