@@ -29,8 +29,8 @@ const (
 	// Rows that take over one part in piecedShare of the log's limit go in pieces, which take about half of that each.
 	piecedShare = 4
 	maxPieces   = 1 << 20
-	// maxPiecesAtOnce go to one follower. The receiver takes about a core for each 100 MB a second.
-	maxPiecesAtOnce = 6
+	// maxPiecesAtOnce go to one follower. The receiver takes about a core for each 50 MB a second.
+	maxPiecesAtOnce = 12
 	// A piece is a series of chunks: length 4 | CRC 4 | keys and values, each after its length. An empty chunk is the last.
 	pieceChunkBytes = 256 << 10
 	// A copy is given up once no piece has arrived for breakTicks, which is three minutes.

@@ -21,6 +21,8 @@ const (
 	compressedShare = 4
 	// A group's history is compressed harder from packedBytes on. That takes files of its own, which many small groups could not all have.
 	packedBytes = 64 << 20
+	// In blocks of this size it takes a tenth less room than in the usual 4 KiB, and is read at twice the speed (journal 404).
+	packedBlockBytes = 32 << 10
 	// A lookup reads a file's whole filter, and one block of its index. So once those no longer stay in the cache, each lookup would read
 	// hundreds of KiB. Hence the index is in small blocks, and a level of over filteredCaches times the cache's size has no filters.
 	// A lookup there reads one small block of rows (journal 402).
@@ -31,6 +33,13 @@ const (
 	// The groups are measured so often, while they are written.
 	measureEvery = 10 * time.Second
 )
+
+// packedCompression is Zstandard's quickest level. Without cgo, Pebble's usual one takes twice the CPU to save one byte in seventy.
+var packedCompression = func() *sstable.CompressionProfile {
+	profile := *sstable.ZstdCompression
+	profile.DataBlocks.Level, profile.ValueBlocks.Level, profile.OtherBlocks.Level = 1, 1, 1
+	return &profile
+}()
 
 // layout chooses the settings of new files.
 type layout struct {
@@ -63,7 +72,7 @@ func (l *layout) apply(o *pebble.Options) {
 // slowestCompression is that of the packed ranges. Pebble takes its fastest for all else, unless this is none.
 func (l *layout) slowestCompression() *sstable.CompressionProfile {
 	if l.compresses.Load() {
-		return sstable.ZstdCompression
+		return packedCompression
 	}
 	return sstable.NoCompression
 }
@@ -84,7 +93,7 @@ func (l *layout) policyFrom(key []byte) (policy pebble.SpanPolicy, end []byte, e
 func (l *layout) compressionOf(level int, key []byte) *sstable.CompressionProfile {
 	switch {
 	case l.packed.Load().around(key) != nil:
-		return sstable.ZstdCompression
+		return packedCompression
 	case level > 0 && l.compresses.Load():
 		return sstable.SnappyCompression
 	}

@@ -127,7 +127,7 @@ func (e *editor) apply(c *changes) {
 func (e *editor) set(t *table, key []byte, hash uint64, value []byte) {
 	made, old := e.generation.stamp(), t.find(key, tagOf(hash))
 	found := old.record != nil
-	if found && e.reachesPebble(old.record) || !found && !t.whole && e.filter.mayHave(hash) {
+	if found && e.reachesPebble(old.record) || !found && !t.whole && e.filter.mayHave(key, hash) {
 		made |= stored
 	}
 	if found && old.record.stamp().changed() == e.generation {

@@ -80,7 +80,10 @@ func (f *newFiles) begin() error {
 	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: db.options.BytesPerSync})
 	options := db.options.MakeWriterOptions(f.level, db.options.FormatMajorVersion.MaxTableFormat())
 	options.Compression = cmp.Or(f.compression, db.layout.compressionOf(f.level, f.key))
-	f.isPacked = options.Compression == sstable.ZstdCompression
+	f.isPacked = options.Compression == packedCompression
+	if f.isPacked {
+		options.BlockSize = packedBlockBytes
+	}
 	if f.unfiltered {
 		options.FilterPolicy = pebble.NoFilterPolicy
 	}

@@ -10,6 +10,9 @@ const (
 	filterBitsPerRow, leastFilterBitsPerRow = 24, 6
 	// rowDiskBytes is about what a small row takes in Pebble's files.
 	rowDiskBytes = 64
+	// A group that has no filter gets one when its lookups have cost one part in eagerness of what that does. They hold up its
+	// commits, and a new replica that makes them may never catch up, while a filter is filled beside those.
+	eagerness = 8
 	// leastRows is the room that any filter has.
 	leastRows = 1024
 	// rowsPerSlice are read in about half a millisecond.
@@ -22,7 +25,12 @@ var hashSeed = maphash.MakeSeed()
 func hashOf(key []byte) uint64 { return maphash.Bytes(hashSeed, key) }
 
 // filter is a Bloom filter in which a key's bits lie in one word. A nil one may have any key.
-type filter struct{ words []atomic.Uint64 }
+type filter struct {
+	words []atomic.Uint64
+	// unread is the history that there was when it was filled, which may have any key. To read that would take most of the time,
+	// and all that commits ask of it is that it lacks their new rows, which come after it.
+	unread spans
+}
 
 func (f *filter) bits(hash uint64) (*atomic.Uint64, uint64) {
 	mask := uint64(1)<<(hash&63) | 1<<(hash>>6&63) | 1<<(hash>>12&63) | 1<<(hash>>18&63) | 1<<(hash>>24&63)
@@ -68,12 +76,12 @@ func (f *filter) prefetch(hash uint64) {
 	}
 }
 
-func (f *filter) mayHave(hash uint64) bool {
+func (f *filter) mayHave(key []byte, hash uint64) bool {
 	if f == nil {
 		return true
 	}
 	word, mask := f.bits(hash)
-	return word.Load()&mask == mask
+	return word.Load()&mask == mask || len(f.unread) > 0 && f.unread.around(key) != nil
 }
 
 func (f *filter) sizeBytes() int64 {

@@ -1,7 +1,9 @@
 package tables
 
 import (
+	"bytes"
 	"cmp"
+	"errors"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -33,14 +35,18 @@ func (db *DB) renewFilters() {
 // planFilter returns an empty one, once the lookups in which Pebble found nothing have cost as much as reading all the group's
 // keys. This one rule serves a restart, a filter that has filled up, and a group not worth one.
 func (g *group) planFilter(takenBytes int64) (next, old *filter) {
-	diskBytes, err := g.diskBytes(allKeys())
+	diskBytes, err := g.bytesBesideHistory()
 	rows := diskBytes/rowDiskBytes + leastRows
-	if err != nil || g.demand.misses.Load() < max(rows/rowsPerSeek, leastSeeks) {
-		return nil, nil
-	}
 	g.mu.Lock()
 	old, needless := g.filter, g.forest.partial == 0
 	g.mu.Unlock()
+	dueMisses := rows / rowsPerSeek
+	if old == nil {
+		dueMisses /= eagerness
+	}
+	if err != nil || g.demand.misses.Load() < max(dueMisses, leastSeeks) {
+		return nil, nil
+	}
 	least := rows * leastFilterBitsPerRow / 8
 	if needless || least > g.db.memory.maxFilterBytes {
 		return nil, nil
@@ -52,6 +58,15 @@ func (g *group) planFilter(takenBytes int64) (next, old *filter) {
 	}
 	// A roomy filter must not leave the groups that come later with none.
 	return &filter{words: make([]atomic.Uint64, max(least, min(rows*filterBitsPerRow/8, free/4))/8)}, old
+}
+
+func (g *group) bytesBesideHistory() (int64, error) {
+	diskBytes, err := g.diskBytes(allKeys())
+	for _, table := range g.db.layout.history {
+		historyBytes, historyErr := g.diskBytes(tableSpan(int(table)))
+		diskBytes, err = diskBytes-historyBytes, cmp.Or(err, historyErr)
+	}
+	return max(diskBytes, 0), err
 }
 
 // freeFilterBytes returns how many are free, once idle groups have given up their filters for so many. They do for no other
@@ -111,6 +126,9 @@ func (db *DB) addKeys(to *filter, iter *pebble.Iterator) error {
 	added := additions{to: [...]*filter{to, nil}}
 	defer added.flush()
 	for rows, valid := 1, iter.First(); valid; rows, valid = rows+1, iter.Next() {
+		if db.layout.isHistory(iter.Key()[prefixBytes:]) && !to.passOverTable(iter) {
+			return cmp.Or(iter.Error(), errors.New("a table's last row cannot be found"))
+		}
 		added.add(hashOf(iter.Key()[prefixBytes:]))
 		if rows%rowsPerSlice == 0 {
 			if db.disk.giveWay(); db.disk.closing.Load() {
@@ -119,4 +137,14 @@ func (db *DB) addKeys(to *filter, iter *pebble.Iterator) error {
 		}
 	}
 	return iter.Error()
+}
+
+// passOverTable moves an iterator to the last row of the table that it is in, and notes that the rows before that one are unread.
+func (f *filter) passOverTable(iter *pebble.Iterator) (valid bool) {
+	table := tableSpan(tableOf(iter.Key()[prefixBytes:]))
+	if !iter.SeekLT(append(bytes.Clone(iter.Key()[:prefixBytes]), table.upper...)) {
+		return false
+	}
+	f.unread = append(f.unread, span{table.lower, bytes.Clone(iter.Key()[prefixBytes:])})
+	return true
 }

@@ -184,3 +184,37 @@ func TestAFilterThatWasFilledBeforeAChangeHidesNoRowAfterIt(t *testing.T) {
 		r.Close()
 	}
 }
+
+func TestAFilterPassesOverHistoryAndStillKnowsWhatComesAfterIt(t *testing.T) {
+	t.Parallel()
+	db := open(t, Options{FS: disktest.New(), MemoryBytes: 64 << 10, History: []byte("vx")})
+	db.warming.Store(true) // Only this test renews filters.
+	var keys []string
+	write := func(more ...string) {
+		for _, key := range more {
+			put(t, db, 1, key+"=row")
+		}
+		frozen, err := db.Freeze(t.Context(), 1)
+		must(t, err)
+		frozen.Close()
+		keys = append(keys, more...)
+	}
+	write("u1", "v1", "v3", "v5", "w1", "x1")
+	g, next := db.groupOf(1), &filter{words: make([]atomic.Uint64, filteredKeys)}
+	must(t, db.fill([]renewal{{g, next}}, func(_ renewal, filled bool) { g.endFilling(next, filled) }))
+	write("v2", "v6", "x2")
+	mayHave := func(key string) bool { return next.mayHave([]byte(key), hashOf([]byte(key))) }
+	for _, key := range keys {
+		if !mayHave(key) {
+			t.Errorf("it hides %s", key)
+		}
+	}
+	for _, key := range []string{"u2", "v7", "w0", "x3"} {
+		if mayHave(key) {
+			t.Errorf("it may have %s", key)
+		}
+	}
+	if !mayHave("v4") {
+		t.Error("it has read the history")
+	}
+}

@@ -88,7 +88,7 @@ func (p *Piece) PutRaw(key, raw []byte) error {
 		return fmt.Errorf("key %q is not that of a machine's row", key)
 	}
 	if len(p.files.paths) == 0 && p.files.db.layout.isHistory(key) {
-		p.files.compression = sstable.ZstdCompression
+		p.files.compression = packedCompression
 	}
 	p.files.set(p.of.Group, key, raw)
 	if !p.files.db.IsPassing(key) {

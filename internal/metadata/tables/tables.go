@@ -236,7 +236,7 @@ func (r *Reader) inGroup(key []byte, hash uint64) (value []byte, settled bool) {
 		}
 		return found.value(), true
 	}
-	return nil, whole || r.cleared.around(key) != nil || !r.filter.mayHave(hash)
+	return nil, whole || r.cleared.around(key) != nil || !r.filter.mayHave(key, hash)
 }
 
 func (r *Reader) inPebble(key []byte) (value []byte, found bool) {
