@@ -1673,8 +1673,11 @@ func (x *Layout) GetShardBytes() uint64 {
 
 // Contents are the blocks of a pack, in order, whether or not their rows still point to it.
 type Contents struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Blocks        []*blockpb.Block       `protobuf:"bytes,1,rep,name=blocks,proto3" json:"blocks,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Blocks []*blockpb.Block       `protobuf:"bytes,1,rep,name=blocks,proto3" json:"blocks,omitempty"`
+	// From level 3 on they are here instead, unless one has hashes of slices. Each is its hash and then a varint: twice its size, plus 1
+	// if it overwrites. That saves 7 of the 40 bytes that a small block would keep for as long as it lives.
+	Packed        []byte `protobuf:"bytes,235,opt,name=packed,proto3" json:"packed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1712,6 +1715,13 @@ func (*Contents) Descriptor() ([]byte, []int) {
 func (x *Contents) GetBlocks() []*blockpb.Block {
 	if x != nil {
 		return x.Blocks
+	}
+	return nil
+}
+
+func (x *Contents) GetPacked() []byte {
+	if x != nil {
+		return x.Packed
 	}
 	return nil
 }
@@ -4614,9 +4624,10 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\x06Layout\x12\x14\n" +
 	"\x05packs\x18\x01 \x01(\x04R\x05packs\x12\x1f\n" +
 	"\vshard_bytes\x18\x02 \x01(\x04R\n" +
-	"shardBytes\"6\n" +
+	"shardBytes\"O\n" +
 	"\bContents\x12*\n" +
-	"\x06blocks\x18\x01 \x03(\v2\x12.varve.block.BlockR\x06blocks\"\\\n" +
+	"\x06blocks\x18\x01 \x03(\v2\x12.varve.block.BlockR\x06blocks\x12\x17\n" +
+	"\x06packed\x18\xeb\x01 \x01(\fR\x06packed\"\\\n" +
 	"\aHistory\x12\x1b\n" +
 	"\tlogged_ms\x18\x01 \x01(\x04R\bloggedMs\x124\n" +
 	"\bversions\x18\x02 \x03(\v2\x18.varve.namespace.VersionR\bversions\"\xde\x02\n" +

@@ -8,6 +8,14 @@ import (
 	"github.com/tidewater-imaging/varve/proto/upkeeppb"
 )
 
+// NewBlock returns an empty one, which ends with Reset.
+func (a *Arena) NewBlock() *blockpb.Block {
+	if a == nil {
+		return &blockpb.Block{}
+	}
+	return a.blocks.New()
+}
+
 func (a *Arena) contents(m *pb.Contents, data []byte) error {
 	f := fields{rest: data}
 	for f.next() {

@@ -148,11 +148,25 @@ func (p *pass) layout(key []byte, row *pb.Layout) {
 	}
 }
 
+// blocksOf stops at a packed block that is malformed, so that the rest do not add up to their pack.
+func blocksOf(contents *pb.Contents) []*blockpb.Block {
+	blocks := contents.Blocks
+	for rest := contents.Packed; len(rest) > hashBytes; {
+		doubledSize, n := binary.Uvarint(rest[hashBytes:])
+		if n <= 0 {
+			break
+		}
+		blocks = append(blocks, &blockpb.Block{Sha256: rest[:hashBytes], Size: uint32(doubledSize / 2)})
+		rest = rest[hashBytes+n:]
+	}
+	return blocks
+}
+
 // liveBytes goes through a pack's contents for the blocks whose rows lead to just that place.
 func (p *pass) liveBytes(key []byte, packRow *pb.Pack) (live uint64) {
 	pack, contents, offset := packRow.Pack, &pb.Contents{}, uint64(0)
 	p.rows.Get(contentsKey(key, packRow), contents)
-	for _, b := range contents.Blocks {
+	for _, b := range blocksOf(contents) {
 		blockKey, row := inTable(tableBlocks, b.Sha256), &pb.Block{}
 		if len(b.Sha256) == hashBytes && p.rows.Get(blockKey, row) && row.Size == b.Size && p.leadsTo(row, key, offset) {
 			if named := packKey(row.Pack); !bytes.Equal(named, key) {

@@ -248,6 +248,10 @@ func blocksIn(rows *tables.Reader, contents []byte) iter.Seq[listedBlock] {
 	return func(yield func(listedBlock) bool) {
 		list, b := schema.Fields{Rest: contents}, listedBlock{}
 		for !list.Malformed && list.Next() {
+			if list.Number == schema.FieldPackedContents {
+				yieldPacked(rows, list.Payload, yield)
+				return
+			}
 			b = listedBlock{offset: b.offset + b.size}
 			list.Malformed = !b.parse(list.Payload)
 			if !list.Malformed && !yield(b) {
@@ -257,6 +261,20 @@ func blocksIn(rows *tables.Reader, contents []byte) iter.Seq[listedBlock] {
 		if list.Malformed {
 			rows.Fail(fmt.Errorf("a pack's list of blocks is malformed at offset %d", b.offset))
 		}
+	}
+}
+
+func yieldPacked(rows *tables.Reader, packed []byte, yield func(listedBlock) bool) {
+	var offset uint32
+	for b, sound := range schema.PackedBlocks(packed) {
+		if !sound {
+			rows.Fail(schema.ErrPackedContents)
+			return
+		}
+		if !yield(listedBlock{hash: b.Hash, size: b.Size, offset: offset}) {
+			return
+		}
+		offset += b.Size
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
@@ -38,6 +39,7 @@ type packMemory struct {
 	entered []*blockpb.Pack
 	// These are good until the next call.
 	value    []byte
+	packed   []byte
 	shards   []flatShard
 	listed   []listedBlock
 	run      []*source
@@ -137,6 +139,7 @@ func (known *Cache) readContents(rows *tables.Reader, row *packRow) []byte {
 func ReadContents(rows *tables.Reader, row *pb.Pack) *pb.Contents {
 	contents := &pb.Contents{}
 	rows.Get(appendContentsKey(nil, NameOf(row.Pack.GetId()), row.RecodableMs), contents)
+	rows.Fail(schema.Unpack(contents, schema.NewBlock))
 	return contents
 }
 
@@ -214,8 +217,15 @@ func (s *Step) saveEntered() {
 func (s *Step) saveContents(pack *blockpb.Pack) {
 	contents := &s.known.memory.contents
 	contents.Blocks = pack.Blocks
+	if s.Header.Level >= level.Three {
+		packed, fit := schema.AppendPacked(s.known.memory.packed[:0], pack.Blocks)
+		s.known.memory.packed = packed
+		if fit {
+			contents.Blocks, contents.Packed = nil, packed
+		}
+	}
 	s.Batch.Put(s.known.contentsKey(s.known.unreadPack(NameOf(pack.Id))), contents)
-	contents.Blocks = nil
+	contents.Blocks, contents.Packed = nil, nil
 }
 
 // encode leaves out what a row does not keep.

@@ -41,6 +41,7 @@ func (s *surveyor) blocks(row *packRow) []*blockpb.Block {
 	contents := &s.probe.memory.contents
 	contents.Blocks = contents.Blocks[:0]
 	s.rows.Get(s.known.contentsKey(row), s.arena.Into(contents))
+	s.rows.Fail(schema.Unpack(contents, s.arena.NewBlock))
 	return contents.Blocks
 }
 
