@@ -18,7 +18,8 @@ from typing import Any
 from nodes import MIB, Cluster, Node, wait_for
 
 TABLES = "meta/tables"
-PIECES = "meta/tables/pieces"
+# A copy's files are written in the first of these, and then moved to the second.
+ARRIVING = ("meta/tables/import", "meta/tables/pieces")
 SENT = "varve_backup_sent_bytes_total"
 
 
@@ -126,9 +127,9 @@ class Trial:
         self.cluster.start()
 
     def wipe(self, seconds: float) -> None:
-        """Runs the load, and wipes a follower when two thirds of it have passed."""
+        """Runs the load, and wipes a follower ten seconds into it."""
         with self.load(seconds):
-            time.sleep(seconds * 2 / 3)
+            time.sleep(10)
             self.replace(0)
 
     def replace(self, seconds: float) -> None:
@@ -142,11 +143,12 @@ class Trial:
         with ThreadPoolExecutor(1) as thread:
             whole = thread.submit(wait_for, "the groups to be whole", self.is_whole, every_s=1)
             while not whole.done():
-                arrived.append((time.monotonic(), sum(node.disk_bytes(PIECES) for node in self.nodes)))
+                arrived.append((time.monotonic(), sum(node.disk_bytes(part) for node in self.nodes for part in ARRIVING)))
                 time.sleep(0.1)
             whole.result()
         say(f"a wiped replica was replaced in {time.monotonic() - began:.0f} s")
-        ended, size = max(arrived, key=lambda sample: sample[1])
+        size = max(had for _, had in arrived)
+        ended = next(at for at, had in arrived if had >= size * 0.99)
         if size:
             took = ended - max(at for at, had in arrived if not had and at < ended)
             say(f"its {size / 1e6:.0f} MB of files arrived in {took:.1f} s, at {size / took / 1e6:.0f} MB/s")
