@@ -3,6 +3,7 @@
 import os
 import random
 import threading
+import tracemalloc
 
 import fsspec
 import pytest
@@ -77,3 +78,12 @@ def test_a_range_that_fails_is_returned_or_raised(fs, path):
         fs.cat_ranges(paths[:2], 1, 3, on_error="raise")
     with pytest.raises(ValueError):
         fs.cat_ranges(paths, [1], [3])
+
+
+def test_a_whole_file_is_held_only_once_while_it_is_read(client, path):
+    tracemalloc.start()
+    try:
+        assert client.read(path) == DATA
+        assert tracemalloc.get_traced_memory()[1] < 1.6 * len(DATA)
+    finally:
+        tracemalloc.stop()

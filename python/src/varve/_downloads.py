@@ -235,7 +235,7 @@ class _Saver:
         found = self._look_up(file)[1]
         with open(_open_stream(file.folder / file.name), "wb") as out:
             for start, end, sha256 in _spans(found.blocks):
-                block = b"".join(Download(self.session, found, start, end).chunks())
+                block = Download(self.session, found, start, end).read()
                 if hashlib.sha256(block).hexdigest() != sha256:
                     raise Damaged(f"the bytes of {found.address} from {start} on do not have their hash")
                 self.count(out.write(block))
@@ -244,7 +244,7 @@ class _Saver:
         if file.size > _MOST_LINK_BYTES:
             raise Invalid(f"{file.address} is marked as a link, but is too long for one")
         source = self._look_up(file)[1] if file.changing else file.address
-        target, temporary = b"".join(Download(self.session, source).chunks()), partial_name(file.name, os.urandom(8))
+        target, temporary = Download(self.session, source).read(), partial_name(file.name, os.urandom(8))
         with entered(file.folder, file.top) as folder:
             os.symlink(target, temporary, dir_fd=folder)
             try:

@@ -141,7 +141,7 @@ class FileToRead(fsspec.spec.AbstractBufferedFile):
         """One thread at a time has the stream. The others do not wait for it."""
         end = max(start, min(end, self.size))
         if not self._streaming.acquire(blocking=False):
-            return b"".join(Download(self.fs.client._session, self._found, start, end).chunks())
+            return Download(self.fs.client._session, self._found, start, end).read()
         try:
             return self._stream.read(start, end)
         finally:

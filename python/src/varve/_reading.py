@@ -38,9 +38,9 @@ class Reading:
         """Returns what [start:end] of the file's bytes would."""
         what = Address.parse(address)
         if end is None or 0 <= start < end:
-            return b"".join(Download(self._session, what, start, end).chunks())
+            return Download(self._session, what, start, end).read()
         file, found = look_up(self._session, what)
-        return b"".join(Download(self._session, found, *slice(start, end).indices(file.size)[:2]).chunks())
+        return Download(self._session, found, *slice(start, end).indices(file.size)[:2]).read()
 
     def open(self, address: Where) -> io.BufferedReader:
         """Opens a file to stream it. It keeps the contents that it has now."""

@@ -1,7 +1,9 @@
 """How much an open file asks for at a time. A reader who hops about wants little, and one who reads on wants one long reply."""
 
+import io
 import os
-from collections.abc import Callable, Generator
+from collections.abc import Callable, Generator, Iterator
+from itertools import islice
 
 #: Gives the bytes from a start up to an end.
 Fetch = Callable[[int, int], Generator[bytes, None, None]]
@@ -11,6 +13,18 @@ Fetch = Callable[[int, int], Generator[bytes, None, None]]
 _GROWTH, _STEADY_BYTES = 8, 4 << 20
 # To read past this much costs less than a new connection, which is the price of leaving a reply unread.
 _SKIPPED_BYTES = 1 << 20
+_FEW_PARTS = 16
+
+
+def joined(parts: Iterator[bytes | memoryview]) -> bytes:
+    """`join` would hold a large file twice, and memory that is new costs more than the download does."""
+    first = list(islice(parts, _FEW_PARTS))
+    if len(first) < _FEW_PARTS:
+        return b"".join(first)
+    whole = io.BytesIO()
+    whole.writelines(first)
+    whole.writelines(parts)
+    return whole.getvalue()  # That is no copy.
 
 
 class Stream:
@@ -33,11 +47,12 @@ class Stream:
         return self._next(most)
 
     def read(self, start: int, end: int) -> bytes:
-        parts = []
+        return joined(self._parts(start, end))
+
+    def _parts(self, start: int, end: int) -> Iterator[memoryview]:
         while part := self.take(start, end - start, end - start):
-            parts.append(part)
+            yield part
             start += len(part)
-        return b"".join(parts)
 
     def _go_to(self, start: int) -> None:
         if self._pid != os.getpid():

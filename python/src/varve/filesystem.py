@@ -276,7 +276,7 @@ class VarveFileSystem(AbstractFileSystem):
 
         def read() -> bytes:
             with call.looks.reading(at):
-                return b"".join(Download(self.client._session, found, *slice(start, end).indices(file.size)[:2]).chunks())
+                return Download(self.client._session, found, *slice(start, end).indices(file.size)[:2]).read()
 
         return read
 

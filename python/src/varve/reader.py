@@ -13,7 +13,7 @@ from ._connection import CHUNK_BYTES, SMALL_BYTES
 from ._gateways import Failure
 from ._same import HEADER, same_for
 from ._session import Session
-from ._streams import Stream
+from ._streams import Stream, joined
 from .address import Address
 from .errors import Conflict, Invalid, NotFound, Unavailable
 from .records import Blocks, File, blocks_of
@@ -48,6 +48,9 @@ class Download:
     def __init__(self, session: Session, what: Address | Found, start: int = 0, end: int | None = None) -> None:
         self._session, self._start, self._end = session, start, end
         self._found = what if isinstance(what, Found) else Found(what, "", False)
+
+    def read(self) -> bytes:
+        return joined(self.chunks())
 
     def chunks(self, expected_bytes: int = 0) -> Generator[bytes, None, None]:
         large = (expected_bytes if self._end is None else self._end - self._start) > SMALL_BYTES
