@@ -109,9 +109,11 @@ func (u *upload) receive(ctx context.Context, body io.Reader) error {
 	return nil
 }
 
-// stepThroughCache takes the next writeBackBytes to the disk. If fewer are left, that is for the file's sync to do.
+// stepThroughCache takes the next step to the disk. If less is left, that is for the file's sync to do.
 func (u *upload) stepThroughCache(ctx context.Context, body io.Reader) error {
-	s, end := u.store, u.written+writeBackBytes
+	s := u.store
+	bytes := s.pacing.stepBytes()
+	end := u.written + bytes
 	chunk, _ := s.chunks.Get().(*[chunkBytes]byte)
 	defer s.chunks.Put(chunk)
 	for u.written < min(end, u.recordBytes()) {
@@ -126,7 +128,7 @@ func (u *upload) stepThroughCache(ctx context.Context, body io.Reader) error {
 	if u.written < end {
 		return nil
 	}
-	return s.pacing.write(ctx, u.ticket, writeBackBytes, func() error {
+	return s.pacing.write(ctx, u.ticket, bytes, func() error {
 		// The second waits for what the first has begun.
 		return cmp.Or(s.disk.writeBack(u.file, end), s.disk.writeBack(u.file, end))
 	})

@@ -16,26 +16,60 @@ const (
 	maxRest                           = 40 * time.Millisecond
 	// The best time rises by this part at each write, so that it follows a disk that has become slower.
 	forgetParts = 256
+	// A disk is nimble unless, of the last few small puts, over three quarters took longer than nimblePut. A hard disk's all do.
+	nimblePut                    = 3 * time.Millisecond
+	allSlow, mostlySlow, fewPuts = 1024, 768, 16
+	// aheadBytes is how far a stream reads ahead on a disk that no small shard needs.
+	aheadBytes = 1 << 20
 )
 
 // pacing keeps large shards from filling the disk's queue, in which small syncs would have to wait. They take turns, and
 // rest whenever a write took far longer than the disk needs for it. That is also how a store gives way to others on the same disk.
 type pacing struct {
 	turns
+	// reads have turns of their own. Behind the uploads, each slice of a download would wait for all their shards, for seconds.
+	reads     turns
 	closing   <-chan struct{}
 	lastSmall atomic.Pointer[time.Time]
+	// slowPuts is a moving share of allSlow.
+	slowPuts atomic.Int32
 
 	// Only the holder of the turn touches these.
 	bestPerMiB time.Duration
 	restUntil  time.Time
 }
 
-func (p *pacing) noteSmall() { p.lastSmall.Store(new(time.Now())) }
+// noteSmall returns the time.
+func (p *pacing) noteSmall() time.Time {
+	now := time.Now()
+	p.lastSmall.Store(&now)
+	return now
+}
 
 // shared reports whether small shards have come lately.
 func (p *pacing) shared() bool {
 	last := p.lastSmall.Load()
 	return last != nil && time.Since(*last) < sharedFor
+}
+
+// noteStored is told how long a small put took. It may lose one of two that come at once.
+func (p *pacing) noteStored(took time.Duration) {
+	share := p.slowPuts.Load()
+	share -= share / fewPuts
+	if took > nimblePut {
+		share += allSlow / fewPuts
+	}
+	p.slowPuts.Store(share)
+}
+
+// stepBytes is how much of a large shard goes through the cache to the disk in one turn. A small sync waits for one step of each
+// store on its disk, several times in a commit, so short steps halve that commit (journal 426). But they would leave a disk that
+// must seek little time for writing.
+func (p *pacing) stepBytes() int {
+	if p.shared() && p.slowPuts.Load() <= mostlySlow {
+		return chunkBytes
+	}
+	return writeBackBytes
 }
 
 // write runs work, which waits until the disk has that many bytes, in the ticket's turn.
@@ -44,7 +78,7 @@ func (p *pacing) write(ctx context.Context, ticket uint64, bytes int, work func(
 		time.Sleep(time.Until(p.restUntil))
 		began := time.Now()
 		err := work()
-		if err == nil && bytes >= writeBackBytes {
+		if err == nil && bytes >= p.stepBytes() {
 			p.restUntil = time.Now().Add(p.restAfter(bytes, time.Since(began)))
 		}
 		return err
@@ -76,18 +110,24 @@ func (p *pacing) remove(d *disk, path string) error {
 	return err
 }
 
-// reader is readData for a stream. Beside small shards it takes a turn for what must come from the disk, and the
-// kernel reads nothing ahead.
+// reader is readData for a stream. It takes a turn for what must come from the disk. The kernel reads nothing ahead, even while no
+// small shard is in sight: a few downloads would have it queue hundreds of MiB, for the first that comes to wait behind.
 func (p *pacing) reader(ctx context.Context, sh *shard) func(b []byte, offset int) error {
-	if sh.shared != nil || !p.shared() {
+	if sh.shared != nil {
 		return sh.readData
 	}
 	vfs.RandomReadsOption.Apply(sh.file)
-	ticket := p.ticket()
+	ticket := p.reads.ticket()
 	return func(b []byte, offset int) error {
-		if !uncached(sh.file, int64(headerBytes+sumsBytes(sh.size)+offset+len(b)/2)) {
+		start := int64(headerBytes + sumsBytes(sh.size) + offset)
+		if !uncached(sh.file, start+int64(len(b)/2)) {
 			return sh.readData(b, offset)
 		}
-		return p.run(ctx, p.closing, ticket, func() error { return sh.readData(b, offset) })
+		return p.reads.run(ctx, p.closing, ticket, func() error {
+			if !p.shared() && len(b) == chunkBytes {
+				_ = sh.file.Prefetch(start, aheadBytes) // It is only a hint.
+			}
+			return sh.readData(b, offset)
+		})
 	}
 }

@@ -73,3 +73,34 @@ func TestNoZerosAreWrittenAheadOfBulkyWrites(t *testing.T) {
 		must(t, r.read(serial, SmallBytes))
 	}
 }
+
+func TestLargeWritesGoInShortStepsOnlyBesideSmallShardsOnANimbleDisk(t *testing.T) {
+	t.Parallel()
+	var p pacing
+	want := func(bytes int, each ...time.Duration) {
+		t.Helper()
+		for range 4 * fewPuts {
+			for _, took := range each {
+				p.noteStored(took)
+			}
+		}
+		if got := p.stepBytes(); got != bytes {
+			t.Errorf("after small puts of %v, a step has %d bytes, want %d", each, got, bytes)
+		}
+	}
+	want(writeBackBytes)
+	p.noteSmall()
+	want(chunkBytes)
+	want(writeBackBytes, 12*time.Millisecond)
+	want(chunkBytes, time.Millisecond, time.Second)
+}
+
+// The large shard has gone past the page cache, where the file system allows it.
+func TestAReadFromTheDiskWaitsForNoUpload(t *testing.T) {
+	t.Parallel()
+	r := openRig(t, Config{FS: vfs.Default, Dir: t.TempDir()})
+	must(t, r.put(1, directBytes+large))
+	must(t, r.put(2, small))
+	p := &r.store.pacing
+	must(t, p.run(t.Context(), nil, p.ticket(), func() error { return r.read(1, directBytes+large) }))
+}

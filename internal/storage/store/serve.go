@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"io"
 	"slices"
+	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
@@ -95,8 +96,9 @@ func (s *Store) servePut(_ transport.Peer, request []byte, reply transport.Reply
 		reply(nil, err)
 		return
 	}
-	s.pacing.noteSmall()
+	began := s.pacing.noteSmall()
 	p.done = func(err error) {
+		s.pacing.noteStored(time.Since(began))
 		s.unclaimAll(p.entries, err == nil)
 		reply(&storepb.Receipt{Format: wireFormat}, err)
 		recycle.Put(request)

@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 )
 
-// turns lets one large write or read at the disk at a time, so that a small shard's sync finds a short queue. The oldest upload goes
+// turns lets one large write, or one large read, at the disk at a time, so that a small shard's sync finds a short queue. The oldest upload goes
 // first. If they shared the disk evenly all would end together, and it would idle while their senders read the next blocks.
 type turns struct {
 	tickets atomic.Uint64
