@@ -210,7 +210,7 @@ func filesAt(ctx context.Context, c *client.Client, from client.Address) (files 
 		stat, err := c.Stat(ctx, from)
 		return []*seenFile{{Address: from.Pin(stat.At), stat: stat}}, err
 	}
-	_, err = listFolder(ctx, c, from, &selection{}, nil, &progress{}, func(file seenFile) { files = append(files, &file) })
+	_, err = listFolder(ctx, c, from, &selection{}, &progress{}, func(file seenFile) { files = append(files, &file) })
 	slices.SortFunc(files, func(x, y *seenFile) int { return strings.Compare(x.Path, y.Path) })
 	return files, err
 }

@@ -116,7 +116,7 @@ func (s *selection) saveFolder(ctx context.Context, f fetcher, from client.Addre
 		}
 		return lost.absorb(file.Address, err)
 	}
-	t, err := walk(ctx, f.client, from, s, lookalikes{}, f.bar, func(ctx context.Context, files []seenFile) error {
+	t, err := walk(ctx, f.client, from, s, true, f.bar, func(ctx context.Context, files []seenFile) error {
 		if err := openRoot(); err != nil {
 			return err
 		}

@@ -3,6 +3,7 @@ package cli
 import (
 	"crypto/rand"
 	"errors"
+	"hash/maphash"
 	"io/fs"
 	"os"
 	"path"
@@ -17,7 +18,7 @@ import (
 // Some file systems take IMG.tif and img.tif for one name, or the two forms of é, and each has its own rules, which may
 // differ from folder to folder. So names that any might confuse are only suspects, and the folder itself is asked.
 
-// lookalikes holds the paths of one download, by what is left of them without case and form.
+// lookalikes holds the suspects of one download, by what is left of them without case and form.
 type lookalikes map[string][]string
 
 // add returns the earlier paths that a file system might take for this one.
@@ -27,6 +28,57 @@ func (l lookalikes) add(local string) (earlier []string) {
 	l[key] = append(l[key], local)
 	return earlier
 }
+
+// sieve finds the lookalikes in a listing that may have millions of files, while that is being downloaded. In memory it keeps only a
+// hash of each path's looks. A file whose hash has come before waits for the listing's end, when the earlier paths are looked up.
+type sieve struct {
+	pass     func(seenFile)
+	seed     maphash.Seed
+	seen     map[uint64]struct{}
+	passed   spool[string]
+	suspects []seenFile
+}
+
+// newSieve gives `pass` each file once, with its lookalikes. It must be closed.
+func newSieve(pass func(seenFile)) *sieve {
+	return &sieve{pass: pass, seed: maphash.MakeSeed(), seen: map[uint64]struct{}{}}
+}
+
+func (s *sieve) add(file seenFile) {
+	hash := maphash.String(s.seed, looksOf(file.local))
+	if _, found := s.seen[hash]; found {
+		s.suspects = append(s.suspects, file)
+		return
+	}
+	s.seen[hash] = struct{}{}
+	s.passed.add(file.local)
+	s.pass(file)
+}
+
+func (s *sieve) finish() error {
+	if len(s.suspects) == 0 {
+		return nil
+	}
+	earlier := lookalikes{}
+	for _, file := range s.suspects {
+		earlier[looksOf(file.local)] = nil
+	}
+	for local, err := range s.passed.all() {
+		if err != nil {
+			return err
+		}
+		if _, suspected := earlier[looksOf(local)]; suspected {
+			earlier.add(local)
+		}
+	}
+	for _, file := range s.suspects {
+		file.lookalikes = earlier.add(file.local)
+		s.pass(file)
+	}
+	return nil
+}
+
+func (s *sieve) close() { s.passed.close() }
 
 // looksOf is the same for all paths that a file system might confuse.
 func looksOf(local string) string {

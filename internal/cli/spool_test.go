@@ -77,3 +77,21 @@ func TestAListingThatCannotBeKeptPassesForNoShorterOne(t *testing.T) {
 		t.Errorf("it gives %v", err)
 	}
 }
+
+func TestALookalikeIsFoundFarBehindInADownload(t *testing.T) {
+	got := map[string][]string{}
+	s := newSieve(func(file seenFile) { got[file.local] = file.lookalikes })
+	defer s.close()
+	s.add(seenFile{local: "A/x"})
+	for i := range manyFiles + itemsAtOnce {
+		s.add(seenFile{local: fmt.Sprint("B/", i)})
+	}
+	for _, local := range []string{"a/X", "a/x", "a/y"} {
+		s.add(seenFile{local: local})
+	}
+	must(t, s.finish())
+	alike := fmt.Sprint(got["A/x"], got["a/X"], got["a/x"], got["a/y"])
+	if len(got) != manyFiles+itemsAtOnce+4 || alike != "[] [A/x] [A/x a/X] []" || len(s.passed.held) > itemsAtOnce {
+		t.Errorf("it passes %d files, with the lookalikes %s, and holds %d", len(got), alike, len(s.passed.held))
+	}
+}

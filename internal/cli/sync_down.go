@@ -53,7 +53,7 @@ func (a *app) syncDown(ctx context.Context, c *client.Client, address, dir strin
 func (s *syncer) pull(ctx context.Context, f fetcher, from client.Address, dir string) error {
 	wanted := new(wanted)
 	defer wanted.listed.close()
-	t, err := listFolder(ctx, f.client, from, &s.selection, nil, f.bar, wanted.add)
+	t, err := listFolder(ctx, f.client, from, &s.selection, f.bar, wanted.add)
 	if err == nil {
 		err = wanted.finish()
 	}

@@ -149,7 +149,7 @@ func (a *app) verifyFolder(ctx context.Context, c *client.Client, folder, named 
 	v := &verifier{patient: c, hasty: hasty, bar: bar}
 	v.reader.Store(c)
 	lost := &v.lost
-	t, err := walk(ctx, c, folder, &selection{}, nil, bar, v.verifyBatch)
+	t, err := walk(ctx, c, folder, &selection{}, false, bar, v.verifyBatch)
 	if err != nil || isFolder(named.Path) {
 		return t, lost.err(t, err)
 	}

@@ -53,13 +53,22 @@ func transactionOf(ctx context.Context, c *client.Client, address client.Address
 
 // walk visits every file of a folder at one version, several batches at once, until a visit fails. It leaves out what is not chosen.
 // It takes no path on trust: each is well formed and lies within the folder. Only a whole namespace may be empty.
-// `saved` is nil unless the files are to be saved.
-func walk(ctx context.Context, c *client.Client, folder client.Address, chosen *selection, saved lookalikes, bar *progress,
+// If the files are to be saved, each is given its lookalikes.
+func walk(ctx context.Context, c *client.Client, folder client.Address, chosen *selection, toSave bool, bar *progress,
 	visit func(context.Context, []seenFile) error,
 ) (t tally, err error) {
 	err = visitBatches(ctx, visit, func(ctx context.Context, add func(seenFile)) (err error) {
-		t, err = listFolder(ctx, c, folder, chosen, saved, bar, add)
-		return err
+		if !toSave {
+			t, err = listFolder(ctx, c, folder, chosen, bar, add)
+			return err
+		}
+		sieve := newSieve(add)
+		defer sieve.close()
+		t, err = listFolder(ctx, c, folder, chosen, bar, sieve.add)
+		if err != nil {
+			return err
+		}
+		return sieve.finish()
 	})
 	return t, err
 }
@@ -91,17 +100,13 @@ func visitBatches(ctx context.Context, visit func(context.Context, []seenFile) e
 }
 
 // listFolder is the listing of a walk. It has blocks and metadata, so a file can be compared without a request of its own.
-func listFolder(ctx context.Context, c *client.Client, folder client.Address, chosen *selection, saved lookalikes, bar *progress,
-	add func(seenFile),
-) (tally, error) {
+func listFolder(ctx context.Context, c *client.Client, folder client.Address, chosen *selection, bar *progress, add func(seenFile)) (tally, error) {
 	t := tally{Transaction: transactionOf(ctx, c, folder)}
 	unplaced := map[string]*client.File{}
 	files := layout{place: func(path, local string) {
 		file := seenFile{Address: folder.Pin(t.Version).WithPath(path), stat: client.Stat{File: *unplaced[path], At: t.Version}}
 		delete(unplaced, path)
-		if file.local = strings.TrimPrefix(local, folder.Path); saved != nil {
-			file.lookalikes = saved.add(file.local)
-		}
+		file.local = strings.TrimPrefix(local, folder.Path)
 		add(file)
 	}}
 	for page, err := range c.Pages(ctx, folder, client.ListOptions{Recursive: true, Blocks: true, Metadata: true, Limit: pageFiles}) {
