@@ -20,3 +20,13 @@ The usual head is now read directly, which took 500 ranges from 0.67 to 0.83 s d
 | a seek and 4 KiB, a second | 450, 575, 509; 8, 10, 8 | 108, 114, 58; 3, 3, 3 | 43, 42, 42; 5, 6, 6 |
 
 So twice s3fs's rate is met but for streaming from afar, which had 1.7 to 2.0 times and needs a quiet run. s3fs had its default cache, which fetches 50 MiB at each seek.
+
+## Again, ahead of other work
+
+With priority over a load of 300, streaming from 20 ms away had 568, 564 and 572 MB/s, and s3fs in turn 241, 259 and 263. That is 2.2 to 2.4 times, and the stream's code had not changed.
+
+| the client's CPU, s a GiB, six runs | before | after | |
+| --- | --- | --- | --- |
+| A bare loop over Python's TLS, for a floor | 0.92 to 1.20 | | Through a memory BIO, which saves system calls, three runs had 1.06 to 1.27. |
+| Streaming, with four layers of Python taken from around each record | 1.33 to 1.57 | 1.14 to 1.44 | Not kept: the medians are 1.42 and 1.40. |
+| A whole file of 256 MiB, gathered in a `BytesIO` and not joined | 3.22 to 3.51 | 2.17 to 2.68 | Kept. It touches half as much new memory, and needs half as much. |

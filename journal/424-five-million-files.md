@@ -20,4 +20,26 @@ The walk now gives files in the order of a listing, so `sync` compares the two s
 **How it meets the rest.** A transaction's fingerprint is that of a commit of the same puts, so an idempotency key serves either way. The commit chooses `ours`, so only a change with a condition loses to another writer, as before.
 All files are checked before any is sent. After a passing failure the transaction keeps its blocks for a repeat, until it expires. A branch took large writes in parts already.
 
-**Left.** One folder's names are held while it is walked, at about 50 bytes each. A dry run holds its differences, and a sync downwards its whole listing.
+**Left.** One folder's names are held while it is walked, at about 50 bytes each. So is a name for each folder of a download, and `cp -r` between namespaces holds its listing.
+
+## Downwards, and dry runs
+
+A sync downwards held its whole listing and five maps of its paths, and a dry run its differences and all their text.
+
+| option | |
+| --- | --- |
+| List twice, and keep only hashes | A branch can change between the two, and `--delete` would then remove a file that the second listing has just fetched. |
+| A temporary database | It needs a folder with a name, which stays behind a command that is killed. |
+| Compare the listing and the local walk side by side | Files that are renamed, and names that only look alike, are out of that order. |
+| The same temporary file as upwards, and 16 bytes of hashes for each path (chosen) | Hashes only decide what is kept or suspected. Dry runs merge sorted runs of 200,000. |
+
+`get -r` downloads while it lists, so it has no whole listing. It keeps a hash of each path's looks, and a file whose hash has come before waits for the end.
+
+One run each, at a load of about 200 on 32 cores, with 5,000,000 tiny files in 2,500 folders, in memory:
+
+| | time | CPU | peak memory |
+| --- | --- | --- | --- |
+| `sync --dry-run` downwards, all new | 147 s | 95 s | 327 MiB |
+| `sync --delete` downwards, all new | 462 s | 610 s | 246 MiB |
+| `sync --dry-run --json` upwards, all new | 87 s | 84 s | 160 MiB |
+| `sync --delete` downwards, deleting them all | 206 s | 199 s | 104 MiB |
