@@ -48,3 +48,6 @@ A longer wait that is answered now pardons all that ran out of time (`collect/al
 And while syncs take over 5 s, a commit may outlast its search and end in `unknown`. That is true, and `Settle` or the same ID ends the doubt once an entry gets through in time.
 The census is the only such query whose work grows with a namespace. Pages for it were weighed, and not built: they would be of different moments, so a pack that is moved between two could be missed, and `ok-to-stop` would then say yes wrongly.
 A longer wait only moves that bound, and `TestACommandThatIsTooSlowEndsAndDoesNotBlameTheLeader` holds a call to 12 s.
+
+The census reads one row for each layout, and not for each pack. With 100,000 layouts in memory it took 0.13 to 0.17 s in three runs, and [balancing keeps layouts few](411-balancing.md). So it needs 40 s only on a disk that has all but stopped.
+Pages would not help there, since the operator's request has its own 75 s. What would is a name for the call, by which a repeat joins the query that is under way. That needs a header, both clients and each of the fleet's questions, and was not built.

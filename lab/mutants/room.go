@@ -20,6 +20,8 @@ func roomClauses() []clause {
 			"disk.go", "RoomTimeout: roomTimeout", "RoomTimeout: 0"),
 		inCluster("keep-the-ballast-from-the-tables", "TestDeletingAFolderOnADiskThatAnotherProgramHasFilledLeavesRoomToDeleteMore",
 			"node/lives.go", "n.diskBallast.Behind(n.syncs)", "n.syncs"),
+		inFile("never-lengthen-a-rollbacks-hold", "TestARollbackEndsThoughEachVerificationOutlastsItsHoldAndItsFolderIsWritten",
+			"metadata/namespace/source_changed.go", "l.HoldMs = 2 * tookMs", "l.HoldMs = 0"),
 		inFile("erase-what-a-start-could-not-read", "TestAReadErrorThatAStartMeetsInTheLogErasesNothingAndTheShardsAreBackOnceItPasses",
 			"storage/store/replay.go", "a.unread = !whole", "a.unread = !whole && false"),
 		inCluster("keep-the-trash-of-a-refused-namespace", "TestANearlyFullClusterRefusesItsLargestNamespaceFirst",

@@ -2836,6 +2836,9 @@ type Result struct {
 	Awaited         *Awaited `protobuf:"bytes,250,opt,name=awaited,proto3" json:"awaited,omitempty"`
 	// From level 3, with an outcome or versions: some files may be lost, so the gateway is to try the written ones on those.
 	MayHaveLosses bool `protobuf:"varint,165,opt,name=may_have_losses,json=mayHaveLosses,proto3" json:"may_have_losses,omitempty"`
+	// From level 3, with an error that is in progress: a rollback holds its paths for longer than usual, so that a caller who cannot
+	// ask again is not to wait for the end of that.
+	HeldLong      bool `protobuf:"varint,276,opt,name=held_long,json=heldLong,proto3" json:"held_long,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3020,6 +3023,13 @@ func (x *Result) GetAwaited() *Awaited {
 func (x *Result) GetMayHaveLosses() bool {
 	if x != nil {
 		return x.MayHaveLosses
+	}
+	return false
+}
+
+func (x *Result) GetHeldLong() bool {
+	if x != nil {
+		return x.HeldLong
 	}
 	return false
 }
@@ -7247,7 +7257,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\bif_empty\x18\x01 \x01(\bR\aifEmpty\x12#\n" +
 	"\rif_no_history\x18\xae\x03 \x01(\bR\vifNoHistory\x12*\n" +
 	"\x04turn\x18\xab\x04 \x01(\v2\x15.varve.namespace.TurnR\x04turn\x12\x1c\n" +
-	"\tif_mirror\x18\x8e\x02 \x01(\bR\bifMirror\"\xfd\x06\n" +
+	"\tif_mirror\x18\x8e\x02 \x01(\bR\bifMirror\"\x9b\a\n" +
 	"\x06Result\x12%\n" +
 	"\x05error\x18\x01 \x01(\v2\x0f.varve.v1.ErrorR\x05error\x12+\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x11.varve.v1.OutcomeR\aoutcome\x124\n" +
@@ -7272,7 +7282,8 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\theld_back\x18\xaf\x01 \x01(\bR\bheldBack\x12*\n" +
 	"\x10removed_snapshot\x18\x93\x02 \x01(\tR\x0fremovedSnapshot\x123\n" +
 	"\aawaited\x18\xfa\x01 \x01(\v2\x18.varve.namespace.AwaitedR\aawaited\x12'\n" +
-	"\x0fmay_have_losses\x18\xa5\x01 \x01(\bR\rmayHaveLosses\"c\n" +
+	"\x0fmay_have_losses\x18\xa5\x01 \x01(\bR\rmayHaveLosses\x12\x1c\n" +
+	"\theld_long\x18\x94\x02 \x01(\bR\bheldLong\"c\n" +
 	"\fSourceRanges\x12\x12\n" +
 	"\x04head\x18\x01 \x01(\x04R\x04head\x12'\n" +
 	"\x05packs\x18\x02 \x03(\v2\x11.varve.block.PackR\x05packs\x12\x16\n" +

@@ -1132,6 +1132,7 @@ func (m *Result) CloneVT() *Result {
 	r.RemovedSnapshot = m.RemovedSnapshot
 	r.Awaited = m.Awaited.CloneVT()
 	r.MayHaveLosses = m.MayHaveLosses
+	r.HeldLong = m.HeldLong
 	if rhs := m.Error; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *varvepb.Error }); ok {
 			r.Error = vtpb.CloneVT()
@@ -5842,6 +5843,18 @@ func (m *Result) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x15
 		i--
 		dAtA[i] = 0xc8
+	}
+	if m.HeldLong {
+		i--
+		if m.HeldLong {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x11
+		i--
+		dAtA[i] = 0xa0
 	}
 	if len(m.RemovedSnapshot) > 0 {
 		i -= len(m.RemovedSnapshot)
@@ -12145,6 +12158,9 @@ func (m *Result) SizeVT() (n int) {
 	l = len(m.RemovedSnapshot)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.HeldLong {
+		n += 3
 	}
 	if m.SourceChanged {
 		n += 3
@@ -20905,6 +20921,26 @@ func (m *Result) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RemovedSnapshot = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 276:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeldLong", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HeldLong = bool(v != 0)
 		case 345:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SourceChanged", wireType)

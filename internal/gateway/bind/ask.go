@@ -81,6 +81,9 @@ type Poll struct {
 // NewPoll begins one. If it is bounded, it ends after ProgressTimeout.
 func NewPoll(bounded bool) *Poll { return &Poll{time.Now(), firstPoll, bounded} }
 
+// Lasted is the time since it began.
+func (p *Poll) Lasted() time.Duration { return time.Since(p.began) }
+
 // Again waits, and reports whether to ask again.
 func (p *Poll) Again(ctx context.Context) bool {
 	if p.bounded && time.Since(p.began) > ProgressTimeout {

@@ -135,6 +135,7 @@ func TestARollbackWhoseSourceChangesOutlastsStoresThatAreBusy(t *testing.T) {
 func rollBackUnderWriters(t *testing.T) (heldUp bool) {
 	const files, goOnWithin = 30, 30 * time.Second
 	r, disks := newQueuedRig(t)
+	r.longestSilence = time.Second
 	old := make([][]byte, files)
 	for i := range old {
 		old[i] = random(wholeBlock)
@@ -171,6 +172,9 @@ func rollBackUnderWriters(t *testing.T) (heldUp bool) {
 			t.Fatalf("a put has no answer for %v while its folder's rollback waits for busy stores", goOnWithin)
 		}
 	}
+	if heldUp {
+		wantAnswerUnderALongHold(r, disks, queued)
+	}
 	r.put(Destination{}, "elsewhere", random(100))
 	disks.serve(false)
 	must(t, <-rolledBack)
@@ -178,6 +182,31 @@ func rollBackUnderWriters(t *testing.T) (heldUp bool) {
 		r.wantFile(fmt.Sprint("d/", i), data)
 	}
 	return heldUp
+}
+
+// wantAnswerUnderALongHold lets the overtaken question end, a read at a time. The next holds the folder for over 40 s.
+func wantAnswerUnderALongHold(r *rig, disks *queuedFS, queued <-chan struct{}) {
+	for written := make(chan error, 1); ; queued = disks.serve(true) {
+		select {
+		case <-queued:
+		case <-time.After(5 * time.Second):
+			r.t.Log("the question has slipped through")
+			return
+		}
+		go func() {
+			_, err := r.publish(Destination{}, nil, &pb.Change{Change: putOf("d/new")}, upload.Whole{Reader: bytes.NewReader([]byte("later"))})
+			written <- err
+		}()
+		select {
+		case err := <-written:
+			if err != nil {
+				r.wantCode("the write", err, errs.Overloaded)
+				return
+			}
+		case <-time.After(35 * time.Second):
+			r.t.Fatal("a write that cannot ask again waits for the end of a long hold")
+		}
+	}
 }
 
 // crawlingFS, while it is slow, reads one large shard at a time, and takes crawlTime for each.

@@ -519,7 +519,8 @@ func (r *request) propose(ctx context.Context, command *pb.Command) (*pb.Result,
 		if result.Error.Code == errs.Unknown {
 			r.doubt, r.evidence = true, nil // The log has the commit, and asks the stores itself.
 		}
-		if !poll.Again(ctx) {
+		heldTooLong := result.HeldLong && poll.Lasted() > r.pl.longestSilence
+		if heldTooLong || !poll.Again(ctx) {
 			return result, nil
 		}
 	}

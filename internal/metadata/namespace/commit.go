@@ -57,7 +57,7 @@ func (s step) commit(commit *pb.Commit, id *varvepb.RequestId) *pb.Result {
 		refusal.Sources = s.presentSources(commit)
 		return refusal
 	case s.Header.StagedCommit != nil && s.holdsUp(p.eachPath):
-		return apply.Failed(errHeldUp())
+		return s.refuseHeldUp()
 	}
 	if refused := s.blocks.GateCommit(commit, 0); refused != nil {
 		return refused

@@ -9,6 +9,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/tree"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -172,8 +173,24 @@ func noteSourceChanged(l *pb.StagedCommit) { l.SourceChanged = l.AskedIndex != 0
 // So is a question to stores that are very busy. Whoever writes after longestHoldMs has it ask once more.
 func (s step) holding() bool {
 	l := s.Header.StagedCommit
-	if s.Header.Level >= level.Two && s.Header.LoggedMs >= schema.Later(l.GetAskedMs(), longestHoldMs) {
+	if s.Header.Level >= level.Two && s.Header.LoggedMs >= schema.Later(l.GetAskedMs(), max(longestHoldMs, l.GetHoldMs())) {
 		return false
 	}
 	return l.GetHoldingIndex() > s.Header.OtherClockIndex && l.Version == 0
+}
+
+// lengthenHold follows an answer that has been overtaken. If its question held the writers up, it has outlasted that hold, and so
+// would every later one while the stores are as busy. Only an answer lengthens it, so stores that hang hold nobody for longer.
+func (s step) lengthenHold(l *pb.StagedCommit) {
+	tookMs := s.Header.LoggedMs - l.AskedMs
+	if s.Header.Level >= level.Three && l.HoldingIndex == l.AskedIndex && tookMs >= max(longestHoldMs, l.HoldMs) {
+		l.HoldMs = 2 * tookMs
+	}
+}
+
+// refuseHeldUp is for a commit that has met the staged one, or a freeze.
+func (s step) refuseHeldUp() *pb.Result {
+	refusal := apply.Failed(errHeldUp())
+	refusal.HeldLong = s.Header.StagedCommit.GetHoldMs() > 0 && s.holding()
+	return refusal
 }

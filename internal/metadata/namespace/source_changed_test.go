@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
-	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -66,7 +65,25 @@ func TestARollbackEndsThoughEachVerificationOutlastsItsHoldAndItsFolderIsWritten
 			s.advance()
 		}
 	}
-	knownbug.Expect(t, "long-questions", awaitsVerification(b.machine.header.StagedCommit), "the rollback asks again for as long as its folder is written")
+	if awaitsVerification(b.machine.header.StagedCommit) {
+		t.Fatal("the rollback asks again for as long as its folder is written")
+	}
+}
+
+func TestOnlyAnAnswerThatCameTooLateLengthensARollbacksHoldAndThatEndsToo(t *testing.T) {
+	s, again := rollbackWithChangedSource(t)
+	const tookMs = 5 * longestHoldMs
+	s.nowMs += tookMs
+	s.wantVersion(s.rig.commit(put("d/y", "later")), 4)
+	s.takeVerification(again)
+	s.question(false)
+	s.nowMs += tookMs + tookMs/2
+	if result := s.rig.commit(put("d/b", "new")); !result.Error.GetInProgress() || !result.HeldLong {
+		t.Fatalf("got %v for a write during a question that takes about as long as the last", result)
+	}
+	s.wantVersion(s.rig.commit(put("elsewhere", "later")), 5)
+	s.nowMs += tookMs
+	s.wantVersion(s.rig.commit(put("d/b", "new")), 6)
 }
 
 // When it is published, ~1 is version 2, which has no such file.

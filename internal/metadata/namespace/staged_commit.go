@@ -137,7 +137,7 @@ func (s step) commitAtOnce(lease *pb.Lease, options *varvepb.CommitOptions, unre
 		if t.Kind == pb.Transaction_KIND_IMPLICIT {
 			return nil // It serves one attempt, and so waits its turn.
 		}
-		return apply.Failed(errHeldUp())
+		return s.refuseHeldUp()
 	}
 	if result := s.refuseChecked(lease, l); result != nil {
 		return result

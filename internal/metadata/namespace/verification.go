@@ -92,6 +92,9 @@ func (s step) verified(l *pb.StagedCommit, t *pb.Transaction) bool {
 		return true
 	}
 	if !awaitsVerification(l) {
+		if answered {
+			s.lengthenHold(l)
+		}
 		gains := t.WatchesCopies && s.narrowVerifyRequest(l, answered)
 		if answered && !gains {
 			l.HoldingIndex = s.Index
