@@ -964,6 +964,8 @@ type StagedCommit struct {
 	// From level 2, any commit that holds up writers has the first.
 	AskedMs uint64 `protobuf:"varint,514,opt,name=asked_ms,json=askedMs,proto3" json:"asked_ms,omitempty"`
 	TookMs  uint64 `protobuf:"varint,515,opt,name=took_ms,json=tookMs,proto3" json:"took_ms,omitempty"`
+	// From level 3, once a verification has outlasted its hold on the writers and been overtaken: how long the next one holds them.
+	HoldMs uint64 `protobuf:"varint,276,opt,name=hold_ms,json=holdMs,proto3" json:"hold_ms,omitempty"`
 	// Once its source has changed: the entry that brought the answer about all its files, and the one since which it has come to name
 	// those in question.
 	WholeIndex uint64 `protobuf:"varint,516,opt,name=whole_index,json=wholeIndex,proto3" json:"whole_index,omitempty"`
@@ -1161,6 +1163,13 @@ func (x *StagedCommit) GetAskedMs() uint64 {
 func (x *StagedCommit) GetTookMs() uint64 {
 	if x != nil {
 		return x.TookMs
+	}
+	return 0
+}
+
+func (x *StagedCommit) GetHoldMs() uint64 {
+	if x != nil {
+		return x.HoldMs
 	}
 	return 0
 }
@@ -4549,7 +4558,7 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\x05nonce\x18\x01 \x01(\fR\x05nonce\x12\x14\n" +
 	"\x05lease\x18\x02 \x01(\x04R\x05lease\x12\x1a\n" +
 	"\bprefixes\x18\x03 \x03(\fR\bprefixes\x12\x19\n" +
-	"\buntil_ms\x18\x04 \x01(\x04R\auntilMs\"\x99\x06\n" +
+	"\buntil_ms\x18\x04 \x01(\x04R\auntilMs\"\xb3\x06\n" +
 	"\fStagedCommit\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x17\n" +
@@ -4577,7 +4586,8 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\x0esource_changed\x18\xd9\x02 \x01(\bR\rsourceChanged\x12$\n" +
 	"\rholding_index\x18\xda\x02 \x01(\x04R\fholdingIndex\x12\x1a\n" +
 	"\basked_ms\x18\x82\x04 \x01(\x04R\aaskedMs\x12\x18\n" +
-	"\atook_ms\x18\x83\x04 \x01(\x04R\x06tookMs\x12 \n" +
+	"\atook_ms\x18\x83\x04 \x01(\x04R\x06tookMs\x12\x18\n" +
+	"\ahold_ms\x18\x94\x02 \x01(\x04R\x06holdMs\x12 \n" +
 	"\vwhole_index\x18\x84\x04 \x01(\x04R\n" +
 	"wholeIndex\x12\x1e\n" +
 	"\n" +

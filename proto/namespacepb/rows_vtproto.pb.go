@@ -250,6 +250,7 @@ func (m *StagedCommit) CloneVT() *StagedCommit {
 	r.HoldingIndex = m.HoldingIndex
 	r.AskedMs = m.AskedMs
 	r.TookMs = m.TookMs
+	r.HoldMs = m.HoldMs
 	r.WholeIndex = m.WholeIndex
 	r.LateSince = m.LateSince
 	if rhs := m.Mend; rhs != nil {
@@ -2269,6 +2270,13 @@ func (m *StagedCommit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x15
 		i--
 		dAtA[i] = 0xc8
+	}
+	if m.HoldMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HoldMs))
+		i--
+		dAtA[i] = 0x11
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.VerifiedIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.VerifiedIndex))
@@ -6031,6 +6039,9 @@ func (m *StagedCommit) SizeVT() (n int) {
 	}
 	if m.VerifiedIndex != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.VerifiedIndex))
+	}
+	if m.HoldMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HoldMs))
 	}
 	if m.SourceChanged {
 		n += 3
@@ -9933,6 +9944,25 @@ func (m *StagedCommit) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.VerifiedIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 276:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HoldMs", wireType)
+			}
+			m.HoldMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HoldMs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
