@@ -110,7 +110,7 @@ func (p *Publish) confirmPiece(r *request, needsImplicit bool) (unread bool, err
 			return false, nil
 		}
 	}
-	if needsImplicit {
+	if needsImplicit || p.confirmByGuess() {
 		return unread, nil
 	}
 	many, err := p.confirmSources(r, p.changes)

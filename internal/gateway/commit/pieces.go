@@ -79,7 +79,7 @@ func (p *Publish) stage(piece *pb.Commit) (err error) {
 			return err
 		}
 	}
-	piece.Transaction, piece.CopiesHead = p.implicit.Ref, nil
+	piece.Transaction, piece.CopiesHead, piece.RangesRead = p.implicit.Ref, nil, nil
 	if slices.ContainsFunc(piece.Changes, namespace.CopiesInPlace) {
 		piece.CopiesHead = new(uint64) // An implicit transaction knows when the stores were asked.
 	}

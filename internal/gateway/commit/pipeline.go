@@ -7,7 +7,7 @@
 //     resolves the refs that a change reads from (package bind).
 //  2. Store or verify. Add cuts a put's bytes into blocks, which go to the stores in packs while more are being read
 //     (package upload). Bytes that a change only names, as a copy does, are stored already: Commit has the
-//     stores verify them (confirm.go).
+//     stores verify them (confirm.go, guess.go).
 //  3. Batch. A small publish has stored nothing yet. On a busy gateway it waits a few milliseconds, and shares a pack and
 //     a log entry with others of its namespace (batch.go, entry.go), as a small write to a transaction or a branch does too. Any other
 //     publish, and any second attempt, has an entry to itself.
@@ -342,7 +342,7 @@ func (p *Publish) commitConfirmed(r *request, options *varvepb.CommitOptions, ne
 		return p.commitAsImplicit(piece, r, options)
 	}
 	piece.Options, piece.CopiesHead, piece.CopiesWritten = options, p.asked.copiesHead, p.asked.copiesWritten
-	piece.Unconfirmed = cmp.Or(piece.Unconfirmed, p.unresolved)
+	piece.Unconfirmed, piece.RangesRead = cmp.Or(piece.Unconfirmed, p.unresolved), p.asked.rangesRead
 	if p.gathered && p.upload == nil && p.to.Transaction == "" {
 		p.triesLeft = maxTriedAgain
 	}

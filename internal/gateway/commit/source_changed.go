@@ -32,6 +32,8 @@ type moment struct {
 	stamp []byte
 	// copiesHead keeps no commit out of a batch.
 	copiesHead, copiesWritten *uint64
+	// rangesRead is set if the stores were asked on a guess.
+	rangesRead *uint64
 }
 
 func isRestore(c *pb.Change) bool { return c.Change.GetRestore() != nil }
@@ -50,7 +52,7 @@ func (p *Publish) verifyAgain(piece *pb.Commit, r *request, sources *pb.SourceRa
 	if unread {
 		p.triesLeft = 0 // The attempt only lets the writers go on.
 	} else {
-		piece.CopiesHead, piece.Unconfirmed = p.asked.copiesHead, p.unconfirmed
+		piece.CopiesHead, piece.Unconfirmed, piece.RangesRead = p.asked.copiesHead, p.unconfirmed, nil
 	}
 	piece.Freezes = p.triesLeft > 0
 	if p.pl.askedAgain != nil {

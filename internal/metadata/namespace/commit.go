@@ -51,7 +51,7 @@ func (s step) commit(commit *pb.Commit, id *varvepb.RequestId) *pb.Result {
 		return apply.Failed(errNothingToCommit())
 	case !froze && s.hasFreeze(0) && s.frozen(0, p.eachPath):
 		return apply.Failed(errHeldUp())
-	case commit.Unconfirmed == nil && (s.hasSlid(commit) || p.restoresUnasked(commit.AskedHead) || p.copiesUnasked(commit.CopiesHead)):
+	case commit.Unconfirmed == nil && (s.hasSlid(commit) || p.restoresUnasked(commit.AskedHead) || p.copiesUnasked(commit.CopiesHead) || s.liesElsewhere(commit)):
 		s.freeze(commit, id, 0, sourcesOf(commit.Changes, readsNewest))
 		refusal := refuseChangedSource()
 		refusal.Sources = s.presentSources(commit)

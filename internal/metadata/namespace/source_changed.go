@@ -3,15 +3,21 @@ package namespace
 import (
 	"bytes"
 	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 	"slices"
+	"strconv"
 
+	"github.com/zeebo/xxh3"
+
+	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/tree"
+	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -34,6 +40,39 @@ func (s step) presentSources(commit *pb.Commit) *pb.SourceRanges {
 	if s.Header.Level == level.Zero || s.decoded.command.GetBatch() == nil {
 		return nil
 	}
+	return s.rangesOfSources(commit)
+}
+
+// liesElsewhere reports whether a copy's stores have read anything but what its sources now are (model/guess.pml).
+func (s step) liesElsewhere(commit *pb.Commit) bool {
+	if commit.RangesRead == nil {
+		return false
+	}
+	sources := s.rangesOfSources(commit)
+	return sources == nil || SumOfRanges(sources.Packs, sources.Ranges) != *commit.RangesRead
+}
+
+// SumOfRanges covers each shard too, since a store may still have one that repair has replaced.
+func SumOfRanges(packs []*blockpb.Pack, ranges []uint32) uint64 {
+	text := make([]byte, 0, 1024)
+	for _, pack := range packs {
+		text = append(text, byte(pack.GetScheme().GetData()), byte(len(pack.Shards)))
+		text = binary.BigEndian.AppendUint32(text, pack.Size)
+		for _, shard := range pack.Shards {
+			text = block.NameOf(0, pack, shard).Append(text)
+			text = binary.BigEndian.AppendUint32(text, shard.Node)
+			text = binary.BigEndian.AppendUint32(text, shard.Incarnation)
+			text = strconv.AppendBool(text, shard.Faulty)
+		}
+	}
+	for _, end := range ranges {
+		text = binary.BigEndian.AppendUint32(text, end)
+	}
+	return xxh3.Hash(text)
+}
+
+// rangesOfSources is what a query would list for a commit's copies. It is nil if they are many, or if the commit reuses any other bytes.
+func (s step) rangesOfSources(commit *pb.Commit) *pb.SourceRanges {
 	page, blocks := referencePage{References: &pb.References{}}, 0
 	for _, c := range commit.Changes {
 		if c.Reuse != pb.Reuse_REUSE_HINT || readsHistory(c) {

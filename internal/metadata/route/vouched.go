@@ -77,17 +77,27 @@ func (c *Client) chooseVouchers(group uint64) []consensus.ReplicaID {
 		return nil
 	}
 	chosen := append(make([]consensus.ReplicaID, 0, len(voters)), leader)
-	// A gateway keeps to one follower, so that its questions share their messages. Gateways differ in which.
-	for i := range voters {
-		voter := consensus.ReplicaID(voters[(i+int(c.net.Self().Node))%len(voters)])
-		if !quorum.IsMajority(len(chosen), len(voters)) && voter != leader && c.mayVouch(voter) {
-			chosen = append(chosen, voter)
+	for !quorum.IsMajority(len(chosen), len(voters)) {
+		spare := c.spareVoter(group, chosen)
+		if spare == 0 {
+			return nil
 		}
-	}
-	if !quorum.IsMajority(len(chosen), len(voters)) {
-		return nil
+		chosen = append(chosen, spare)
 	}
 	return chosen
+}
+
+// spareVoter returns one that has not been asked, or 0. A gateway keeps to one follower, so that its questions share their messages.
+// Gateways differ in which.
+func (c *Client) spareVoter(group uint64, asked []consensus.ReplicaID) consensus.ReplicaID {
+	voters := c.maps.Map().Leaders(group)
+	for i := range voters {
+		voter := consensus.ReplicaID(voters[(i+int(c.net.Self().Node))%len(voters)])
+		if !slices.Contains(asked, voter) && c.mayVouch(voter) {
+			return voter
+		}
+	}
+	return 0
 }
 
 func (c *Client) mayVouch(voter consensus.ReplicaID) bool {
@@ -164,9 +174,5 @@ func (c *Client) Glimpse(ns *clusterpb.Namespace, query *pb.Query) *pb.Answer {
 	}
 	request, answers := &metapb.Request{Group: ns.Id, Body: Encode(query), ThisReplica: true}, make(chan *pb.Answer, 1)
 	c.net.Go(leader.Peer(), transport.Calls, KindQuery, request, AttemptTimeout, func(data []byte, err error) { answers <- ownAnswerIn(data, err) })
-	answer := <-answers
-	if answer == nil || answer.Error != nil || !FitsQuery(answer, query) {
-		return nil
-	}
-	return answer
+	return ifFitting(<-answers, query)
 }
