@@ -1,6 +1,7 @@
 package limp
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tidewater-imaging/varve/proto/fleetpb"
@@ -10,16 +11,19 @@ import (
 // has dozens of them (journal 267).
 const (
 	// A span lasts until the machine has also asked for leastAsked, since the kernel counts in ticks.
-	hungerSpan, leastAsked = 5 * time.Second, 300 * time.Millisecond
+	hungerSpan, leastAsked = time.Second, 300 * time.Millisecond
+	// A node is held to the best of its last ownSpans. A peer speaks with the worst of its last peerSpans, so that work does not move to one
+	// that is only well for a moment.
+	ownSpans, peerSpans = 3, 8
 	// starvedMargin is how much larger a share must be withheld from a node than from its peer.
 	starvedMargin = 0.15
 )
 
-// hunger has the shares that the host withheld in the last two spans.
+// hunger has the shares that the host withheld in the last spans, the newest first.
 type hunger struct {
 	readAt          time.Time
 	given, withheld time.Duration
-	shares          [2]float64
+	shares          [peerSpans]float64
 	spans           int
 }
 
@@ -30,18 +34,19 @@ func (h *hunger) note(hostTimes func() (given, withheld time.Duration), now time
 	h.readAt = now
 	given, withheld := hostTimes()
 	if asked := given - h.given + withheld - h.withheld; asked >= leastAsked {
-		h.shares = [2]float64{float64(withheld-h.withheld) / float64(asked), h.shares[0]}
+		copy(h.shares[1:], h.shares[:])
+		h.shares[0] = float64(withheld-h.withheld) / float64(asked)
 		h.given, h.withheld, h.spans = given, withheld, h.spans+1
 	}
 }
 
 func (h *hunger) tell(answer *fleetpb.Pace) {
-	if h.spans >= len(h.shares) {
-		answer.Withheld = new(max(h.shares[0], h.shares[1]))
+	if h.spans >= ownSpans {
+		answer.Withheld = new(slices.Max(h.shares[:]))
 	}
 }
 
-// starvedBeside holds this node's better span against the peer's worse one. These overlap, so nodes on one machine come out alike.
+// starvedBeside holds this node's best span against the peer's worst. These overlap, so nodes on one machine come out alike.
 func (h *hunger) starvedBeside(peer *fleetpb.Pace) bool {
-	return peer.Withheld != nil && min(h.shares[0], h.shares[1]) > *peer.Withheld+starvedMargin
+	return peer.Withheld != nil && slices.Min(h.shares[:ownSpans]) > *peer.Withheld+starvedMargin
 }

@@ -244,9 +244,9 @@ func TestANodeIsOutpacedOnlyByOneOfItsHomeThatDoesTheSameWorkMuchSooner(t *testi
 func TestANodeIsStarvedWhileItsHostWithholdsMuchMoreThanAPeersDoes(t *testing.T) {
 	withFleet(t, ailment{withheld: 0.3}, func(t *testing.T, f fleet) {
 		f[:1].ail(ailment{withheld: 0.4})
-		f.want(t, 0, 4*hungerSpan)
+		f.want(t, 0, 20*time.Second)
 		f[:1].ail(ailment{withheld: 0.6})
-		time.Sleep(4 * hungerSpan)
+		time.Sleep(7 * time.Second)
 		f[:1].ail(ailment{withheld: 0.6, idle: true})
 		f.want(t, cluster.Starved, 2*hold)
 		f[:1].ail(ailment{withheld: 0.3})
