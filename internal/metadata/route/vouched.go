@@ -25,6 +25,8 @@ import (
 const (
 	// vouchTimeout is how long the first voter has. The others have lateVoucher more, and twice what that one took.
 	vouchTimeout, lateVoucher = 200 * time.Millisecond, 15 * time.Millisecond
+	// Once the leader has answered, a follower has stalledVoucher more, and what the leader took, before another is asked as well.
+	stalledVoucher = 2 * time.Millisecond
 	// A node that was late, or would not vouch, is not asked again for this long. Its share of reads would else all wait for it.
 	voucherRest = time.Second
 )
@@ -36,11 +38,17 @@ func (c *Client) QueryVouched(ctx context.Context, ns *clusterpb.Namespace, quer
 	if len(vouchers) == 0 {
 		return nil, false
 	}
-	began, answers := time.Now(), c.askToVouch(ns.Id, vouchers, query)
+	request := &metapb.Request{Group: ns.Id, Body: EncodeBorrowing(query), ThisReplica: true, Vouch: true}
+	defer recycle.Put(request.Body)
+	needed, began, answers := len(vouchers), time.Now(), make(chan voucherAnswer, len(vouchers)+1)
+	for place, voter := range vouchers {
+		c.askToVouch(voter, place, request, answers)
+	}
 	late := time.NewTimer(vouchTimeout)
 	defer late.Stop()
-	given := make([]*pb.Answer, len(vouchers))
-	for heard := range vouchers {
+	var stalled <-chan time.Time
+	given := make([]*pb.Answer, needed, needed+1)
+	for heard := 0; heard < needed; {
 		select {
 		case a := <-answers:
 			given[a.place] = a.answer
@@ -53,21 +61,38 @@ func (c *Client) QueryVouched(ctx context.Context, ns *clusterpb.Namespace, quer
 			if heard == 0 {
 				late.Reset(lateVoucher + 2*time.Since(began))
 			}
-		case <-late.C:
-			for i, answer := range given {
-				if answer == nil {
-					c.restVoucher(vouchers[i])
-				}
+			if a.place == 0 {
+				stalled = time.After(stalledVoucher + time.Since(began))
 			}
+			heard++
+		case <-stalled:
+			if spare := c.spareVoter(ns.Id, vouchers); spare != 0 {
+				c.askToVouch(spare, len(vouchers), request, answers)
+				vouchers, given = append(vouchers, spare), append(given, nil)
+			}
+		case <-late.C:
+			c.restSilent(vouchers[:needed], given)
 			return nil, false
 		case <-ctx.Done():
 			return nil, false
 		}
 	}
+	c.restSilent(vouchers[:needed], given)
+	if silent := slices.Index(given, nil); silent >= 0 {
+		vouchers, given = slices.Delete(vouchers, silent, silent+1), slices.Delete(given, silent, silent+1)
+	}
 	if !vouchAlike(vouchers, given) {
 		return nil, false
 	}
 	return given[0], false
+}
+
+func (c *Client) restSilent(vouchers []consensus.ReplicaID, given []*pb.Answer) {
+	for i, voter := range vouchers {
+		if given[i] == nil {
+			c.restVoucher(voter)
+		}
+	}
 }
 
 // chooseVouchers returns just a majority, or nil. The leader is the first: it knows best where blocks lie, and which versions have expired.
@@ -116,16 +141,10 @@ type voucherAnswer struct {
 	answer *pb.Answer
 }
 
-func (c *Client) askToVouch(group uint64, vouchers []consensus.ReplicaID, query *pb.Query) <-chan voucherAnswer {
-	request := &metapb.Request{Group: group, Body: EncodeBorrowing(query), ThisReplica: true, Vouch: true}
-	defer recycle.Put(request.Body)
-	answers := make(chan voucherAnswer, len(vouchers))
-	for place, voter := range vouchers {
-		c.net.Go(voter.Peer(), transport.Calls, KindQuery, request, AttemptTimeout, func(data []byte, err error) {
-			answers <- voucherAnswer{place, ownAnswerIn(data, err)}
-		})
-	}
-	return answers
+func (c *Client) askToVouch(voter consensus.ReplicaID, place int, request *metapb.Request, answers chan<- voucherAnswer) {
+	c.net.Go(voter.Peer(), transport.Calls, KindQuery, request, AttemptTimeout, func(data []byte, err error) {
+		answers <- voucherAnswer{place, ownAnswerIn(data, err)}
+	})
 }
 
 // ownAnswerIn reads the reply to a query of one replica's own rows. It is nil if there is no answer in it.

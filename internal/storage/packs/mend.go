@@ -175,10 +175,14 @@ func (w *write) callRoll(ctx context.Context) {
 func (w *write) noteLaggards() {
 	for _, sends := range w.sends {
 		for _, s := range sends {
-			if s.pending && s.late {
+			switch {
+			case s.pending && s.late && w.hasty:
+				w.stallers.add(s.receipt.Node)
+			case s.pending && s.late:
 				w.laggards.add(s.receipt.Node)
-			} else if !s.pending && !s.late && s.err == nil {
+			case !s.pending && !s.late && s.err == nil:
 				w.laggards.acquit(s.receipt.Node)
+				w.stallers.pardon(s.receipt.Node)
 			}
 		}
 	}

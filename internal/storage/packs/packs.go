@@ -44,11 +44,13 @@ type Packs struct {
 
 	unhurried bool
 	laggards  laggards
-	traffic   traffic
-	haste     haste
+	stallers  stallers
 	stays     stays
 	readPace  pace
 	faults    faults
+	// The first of each is for writes, and the second for small reads.
+	traffic, readTraffic traffic
+	haste, readHaste     haste
 	// triage admits one call of FirstDamaged, which takes up to a pack's size of memory.
 	triage chan struct{}
 }

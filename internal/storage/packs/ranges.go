@@ -54,28 +54,92 @@ func (p *Packs) RangesReadInto(w *Verification, namespace uint64, packs []*block
 			questions, start = addRange(questions, holder(shard), block.NameOf(namespace, pack, shard), span), start+span.Length
 			readers = append(readers, holder(shard))
 		}
+		read := quorum{stores: readers, needed: len(readers)}
 		if w != nil {
-			glances = append(glances, glance{namespace, pack, spanIn(pack, ranges[2*i], end-ranges[2*i]), quorum{readers, len(readers), paths[i]}})
+			read.path = paths[i]
+		}
+		glances = append(glances, glance{namespace, pack, spanIn(pack, ranges[2*i], end-ranges[2*i]), read})
+	}
+	glances, standings, sound := p.hearRanges(questions, glances)
+	if sound && w != nil {
+		w.heard, w.glances = Older(w.heard, began), append(w.glances, glances...)
+		for _, each := range standings {
+			w.Add(each.Standing, each.path)
 		}
 	}
-	sound := make(chan bool, len(questions))
+	return sound
+}
+
+// standIn is what the other stores of a pack have said in place of a glance's.
+type standIn struct {
+	Standing
+	path string
+}
+
+// hearRanges puts the questions. If some store is late, the others of its packs are asked too, and whichever are first have read the
+// range. It returns the glances that their own stores have answered for, and the standings that take the place of the rest.
+func (p *Packs) hearRanges(questions []rangeQuestion, glances []glance) (read []glance, others []standIn, sound bool) {
+	type answer struct {
+		store transport.Peer
+		sound bool
+	}
+	answers, pending, began := make(chan answer, len(questions)), map[transport.Peer]bool{}, time.Now()
 	for _, q := range questions {
+		pending[q.store] = true
 		p.stores.StartUnsound(q.store, q.names, q.spans, stragglerTimeout, func(unsound []byte, err error) {
 			if errors.Is(err, context.DeadlineExceeded) {
 				p.laggards.add(q.store.Node)
 			}
-			sound <- err == nil && len(unsound) == 0
+			answers <- answer{q.store, err == nil && len(unsound) == 0}
 		})
 	}
-	for range questions {
-		if !<-sound {
-			return false
+	var hedge <-chan time.Time
+	repeats := 0
+	if delay := p.beginSmallRead(); delay > 0 {
+		hedge = time.After(delay)
+		defer func() { p.readHaste.note(repeats) }()
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	var late []glance
+	var readByAll <-chan []Standing
+	for len(pending) > 0 {
+		select {
+		case a := <-answers:
+			if !a.sound {
+				return nil, nil, false
+			}
+			delete(pending, a.store)
+			p.readPace.observe(0, time.Since(began))
+		case <-hedge:
+			read, late = splitByAnswer(glances, pending)
+			if !slices.ContainsFunc(late, func(g glance) bool { return g.span.Length > store.SmallBytes }) {
+				readByAll = p.askAllAbout(ctx, late, 0)
+				for _, g := range late {
+					repeats += len(g.pack.Shards)
+				}
+			}
+		case standings := <-readByAll:
+			if !slices.ContainsFunc(standings, func(s Standing) bool { return !s.Readable() }) {
+				for i, standing := range standings {
+					others = append(others, standIn{standing, late[i].readers.path})
+				}
+				return read, others, true
+			}
 		}
 	}
-	if w != nil {
-		w.heard, w.glances = Older(w.heard, began), append(w.glances, glances...)
+	return glances, nil, true
+}
+
+func splitByAnswer(glances []glance, pending map[transport.Peer]bool) (answered, late []glance) {
+	for _, g := range glances {
+		if slices.ContainsFunc(g.readers.stores, func(store transport.Peer) bool { return pending[store] }) {
+			late = append(late, g)
+		} else {
+			answered = append(answered, g)
+		}
 	}
-	return true
+	return answered, late
 }
 
 // ConfirmRanges is ConfirmReadable that has the stores read only each pack's range, if the packs have ranges. Rot elsewhere in a pack
@@ -110,7 +174,7 @@ func (p *Packs) cheapestCopy(pack *blockpb.Pack) *blockpb.Shard {
 		}
 	}
 	i := rand.IntN(len(pack.Shards))
-	if !p.seemsPrompt(pack.Shards[i].Node) {
+	if !p.seemsPrompt(pack.Shards[i].Node) || p.stallers.has(pack.Shards[i].Node) {
 		i++
 	}
 	return pack.Shards[i%len(pack.Shards)]

@@ -234,7 +234,7 @@ func (r *reader) prospect(shard int) prospect {
 		return suspect
 	case r.troubled.has(shard):
 		return troubled
-	case r.data == 1 && r.laggards.has(receipt.Node), r.markedSlow(node, int(r.pack.Size) > r.data*store.SmallBytes):
+	case r.data == 1 && (r.laggards.has(receipt.Node) || r.stallers.has(receipt.Node)), r.markedSlow(node, int(r.pack.Size) > r.data*store.SmallBytes):
 		return slow
 	}
 	return sound

@@ -91,25 +91,6 @@ func (t *traffic) note() (busy bool) {
 	return busy
 }
 
-// haste bounds what early substitutes cost. A commit waits for the slowest of its stores, so they cut its tail. But where all stores
-// are uneven they would only add writes and garbage, so they end once more than one write in hasteShare has had one (journal 383).
-type haste struct {
-	debt atomic.Int64 // an update lost to a race does no harm
-}
-
-const hasteShare, hasteBurst = 25, 8
-
-func (h *haste) allowed() bool { return h.debt.Load() < hasteShare*hasteBurst }
-
-// note counts a write that has succeeded.
-func (h *haste) note(substituted bool) {
-	debt := h.debt.Load() - 1
-	if substituted {
-		debt += hasteShare
-	}
-	h.debt.Store(min(max(debt, 0), 2*hasteShare*hasteBurst))
-}
-
 // pace follows how long fetches take. With a fixed delay, a busy cluster would see every read hedged, and
 // so get several times the work just when it has the least room for it.
 type pace struct {

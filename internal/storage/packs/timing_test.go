@@ -68,16 +68,3 @@ func TestAWriteDoesNotKeepSeekingItsSubstituteInAZoneThatIsCutOff(t *testing.T) 
 		}
 	})
 }
-
-func TestEarlySubstitutesEndWhileManyWritesNeedOne(t *testing.T) {
-	var h haste
-	after := func(oneIn int) bool {
-		for i := range 10_000 {
-			h.note(i%oneIn == 0)
-		}
-		return h.allowed()
-	}
-	if rare, often, again := after(2*hasteShare), after(hasteShare/2), after(2*hasteShare); !rare || often || !again {
-		t.Errorf("they are allowed: %v while rare, %v while frequent, and then %v", rare, often, again)
-	}
-}

@@ -130,7 +130,7 @@ func (p *Packs) Renew(ctx context.Context, w *Verification) (silentPath string, 
 			}
 		case <-again.C:
 			if p.callAbsent(roll, answers); readByAll == nil && len(w.glances) > 0 {
-				readByAll = p.askAllAbout(ctx, w.glances)
+				readByAll = p.askAllAbout(ctx, w.glances, stragglerTimeout)
 			}
 		case standings := <-readByAll:
 			w.replaceGlances(standings)
@@ -158,13 +158,15 @@ func (w *Verification) enroll(roll map[transport.Peer]time.Time) {
 	}
 }
 
-// askAllAbout has the other stores read those ranges too, so that one which has fallen silent can be done without.
-func (p *Packs) askAllAbout(ctx context.Context, glances []glance) <-chan []Standing {
+// askAllAbout has the other stores read those ranges too, so that one which has fallen silent can be done without. Once enough have,
+// the rest get the time for stragglers.
+func (p *Packs) askAllAbout(ctx context.Context, glances []glance, forStragglers time.Duration) <-chan []Standing {
 	namespaces, packs, spans := make([]uint64, len(glances)), make([]*blockpb.Pack, len(glances)), make([]*storepb.Span, len(glances))
 	for i, g := range glances {
 		namespaces[i], packs[i], spans[i] = g.namespace, g.pack, g.span
 	}
 	in, standings := p.newInquiry(func(pack int) uint64 { return namespaces[pack] }, packs, spans), make(chan []Standing, 1)
+	in.forStragglers = func() time.Duration { return forStragglers }
 	go func() { standings <- in.run(ctx, receiptTimeout, (*Standing).Readable) }()
 	return standings
 }

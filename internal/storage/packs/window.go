@@ -22,7 +22,8 @@ type window struct {
 	pieces       []piece
 	start, bytes int
 	deadline     time.Time
-	spare        []byte // a slot for each shard that is not in `spanning`; nil until a rebuild begins
+	hastyDelay   time.Duration // 0 unless it is small, and hedged early
+	spare        []byte        // a slot for each shard that is not in `spanning`; nil until a rebuild begins
 
 	wanted   shardSet
 	spanning shardSet // wanted, and the piece is the whole range
@@ -77,9 +78,14 @@ func (w *window) fill(ctx context.Context) error {
 	w.deadline = time.Now().Add(timeoutFor(w.bytes * w.data))
 	if w.bytes > store.SmallBytes {
 		ctx, cancel = context.WithDeadline(ctx, w.deadline) // Only a stream needs one.
+	} else {
+		w.hastyDelay = w.beginSmallRead()
 	}
 	err := w.gather(ctx)
 	cancel()
+	if w.hastyDelay > 0 {
+		w.readHaste.note(max(len(w.fetches)-len(w.pieces), 0))
+	}
 	// Streams that lost may be writing to the places that the rebuild fills, and that the caller takes back.
 	for w.streams > 0 {
 		if a := <-w.arrivals; a.streamed() {
@@ -144,7 +150,11 @@ func (w *window) bytesAtOnce() int {
 }
 
 func (w *window) hedgeDelay() time.Duration {
-	return min(w.readPace.hedgeDelay(w.bytesAtOnce()), timeoutFor(w.bytesAtOnce())/hedgesPerTimeout, time.Until(w.deadline))
+	usual := w.readPace.hedgeDelay(w.bytesAtOnce())
+	if w.hastyDelay > 0 && len(w.fetches) <= len(w.pieces) {
+		usual = min(usual, w.hastyDelay*roundTrips(w.bytesAtOnce()))
+	}
+	return min(usual, timeoutFor(w.bytesAtOnce())/hedgesPerTimeout, time.Until(w.deadline))
 }
 
 func (w *window) fetch(ctx context.Context, p piece, direct bool) {

@@ -28,8 +28,6 @@ const (
 	lagFactor          = 3
 	fairBytesPerSecond = 64 << 20
 	timeoutPerLag      = 4
-	// A busy writer with cores to spare waits less for a small shard, while few of its writes have needed a substitute.
-	minHastyLag, hastyLagFactor = 2 * time.Millisecond, 2
 
 	// maxSharedBytes bounds the packs that share their messages.
 	maxSharedBytes = 2 << 20
@@ -75,6 +73,7 @@ type write struct {
 	cells      []uint32 // of the packs' homes
 	deadline   time.Time
 	busy       bool // its writer is
+	hasty      bool // it takes a send to lag very soon
 	refused    bool // by a store that had room
 
 	tolerance tolerance
@@ -262,7 +261,7 @@ func (w *write) conclude(err error) {
 		return
 	}
 	w.noteLaggards()
-	w.haste.note(w.sent-w.packs[0].sent > w.width)
+	w.haste.note(w.sent - w.packs[0].sent - w.width)
 	receipts, memory := make([]*blockpb.Shard, len(w.packs)*w.width), make([]blockpb.Shard, len(w.packs)*w.width)
 	for i := range receipts {
 		r, won := &memory[i], w.winners[i%w.width].receipt
@@ -324,7 +323,8 @@ func (w *write) usable(node uint32) bool {
 }
 
 func (w *write) prompt(store *clusterpb.Node) bool {
-	return !w.laggards.has(store.Id) && !w.net.Cold(store.Id) && !w.markedSlow(store, w.streamed()) && (w.doubtedZone == "" || store.Zone != w.doubtedZone)
+	return !w.laggards.has(store.Id) && !w.stallers.has(store.Id) &&
+		!w.net.Cold(store.Id) && !w.markedSlow(store, w.streamed()) && (w.doubtedZone == "" || store.Zone != w.doubtedZone)
 }
 
 func (w *write) run(ctx context.Context) error {
@@ -430,8 +430,9 @@ func (w *write) record(o outcome) {
 		}
 		fair := least + lagFactor*time.Since(o.send.started) + transferTime(w.shardBytes, fairBytesPerSecond)
 		w.lagAfter = min(w.lagAfter, fair)
-		if least == minSmallLag && w.net.Strain() == 0 && w.haste.allowed() {
-			w.lagAfter = min(w.lagAfter, minHastyLag+hastyLagFactor*time.Since(o.send.started)+transferTime(w.shardBytes, fairBytesPerSecond))
+		if least == minSmallLag && w.hasCoresToSpare() {
+			w.hasty = true
+			w.lagAfter = min(w.lagAfter, w.haste.wait(time.Since(o.send.started))+transferTime(w.shardBytes, fairBytesPerSecond))
 		}
 	}
 }

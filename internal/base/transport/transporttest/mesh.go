@@ -24,6 +24,7 @@ type Mesh struct {
 	mu      sync.Mutex    // also guards the nodes' fields
 	changed chan struct{} // closed and replaced whenever a node is healed
 	noDials atomic.Bool
+	atEase  atomic.Bool
 }
 
 type node struct {
@@ -77,6 +78,12 @@ func (m *Mesh) newNet(self transport.Peer) *transport.Net {
 	return transport.New(transport.Config{
 		ClusterID: ClusterID,
 		Self:      self,
+		Strain: func() float64 {
+			if m.atEase.Load() {
+				return 0
+			}
+			return 1
+		},
 		// The dialler needs to know which node it joins, so a node's number stands for its address.
 		Address: func(node uint32) (string, bool) { return strconv.Itoa(int(node)), m.nodes[node] != nil },
 		Dial: func(ctx context.Context, address string) (net.Conn, error) {
@@ -171,6 +178,9 @@ func (m *Mesh) Restart(node, incarnation uint32) *transport.Net {
 
 // StopDials leaves every connection as it is, and lets no new one be made.
 func (m *Mesh) StopDials() { m.noDials.Store(true) }
+
+// SpareCores has every node find, at its next measure, that it is under no strain. Until then they are under the most.
+func (m *Mesh) SpareCores() { m.atEase.Store(true) }
 
 func (m *Mesh) dial(ctx context.Context, from, to *node) (net.Conn, error) {
 	if m.noDials.Load() {
