@@ -17,6 +17,9 @@ const (
 	ownSpans, peerSpans = 3, 8
 	// starvedMargin is how much larger a share must be withheld from a node than from its peer.
 	starvedMargin = 0.15
+	// Some gateway is nearly always better off by that margin, and a mark that most have tells none from another. So a gateway must
+	// also lose this share, from which on its clients wait about twice as long (journal 385).
+	starvedGatewayShare = 0.5
 )
 
 // hunger has the shares that the host withheld in the last spans, the newest first.
@@ -48,5 +51,7 @@ func (h *hunger) tell(answer *fleetpb.Pace) {
 
 // starvedBeside holds this node's best span against the peer's worst. These overlap, so nodes on one machine come out alike.
 func (h *hunger) starvedBeside(peer *fleetpb.Pace) bool {
-	return peer.Withheld != nil && slices.Min(h.shares[:ownSpans]) > *peer.Withheld+starvedMargin
+	return peer.Withheld != nil && h.lasting() > *peer.Withheld+starvedMargin
 }
+
+func (h *hunger) lasting() float64 { return slices.Min(h.shares[:ownSpans]) }

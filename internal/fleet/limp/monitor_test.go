@@ -255,6 +255,19 @@ func TestANodeIsStarvedWhileItsHostWithholdsMuchMoreThanAPeersDoes(t *testing.T)
 	})
 }
 
+func TestAGatewayIsStarvedOnlyOnceItsHostWithholdsHalf(t *testing.T) {
+	withFleet(t, ailment{}, func(t *testing.T, f fleet) {
+		gateway := f[4:] // It has no home.
+		gateway.ail(ailment{withheld: 0.4})
+		f.want(t, 0, 20*time.Second)
+		gateway.ail(ailment{withheld: 0.6})
+		time.Sleep(7 * time.Second)
+		if got := gateway[0].Slowness(); got != cluster.Starved {
+			t.Errorf("it is marked %b", got)
+		}
+	})
+}
+
 func TestNodesOnTheSameCoresAreNotJudgedByWhoWaitsForThem(t *testing.T) {
 	withFleet(t, ailment{pool: "shared"}, func(t *testing.T, f fleet) {
 		f[:1].ail(ailment{pool: "shared", runs: 0.2, waits: 1.8})

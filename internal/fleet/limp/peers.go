@@ -65,8 +65,11 @@ func shareAHome(m *cluster.Map, a, b uint32) bool {
 	})
 }
 
-func couldStandIn(m *cluster.Map, a, b uint32) bool {
-	return m.Node(a).GetGateway() && m.Node(b).GetGateway() || shareAHome(m, a, b)
+// shouldStandIn is asked of a peer whose host withholds much less than this node's.
+func (m *Monitor) shouldStandIn(peer uint32) bool {
+	now, self := m.Maps.Map(), m.Net.Self().Node
+	gateways := now.Node(self).GetGateway() && now.Node(peer).GetGateway()
+	return gateways && m.hunger.lasting() >= starvedGatewayShare || shareAHome(now, self, peer)
 }
 
 // ask times a round trip to one peer, or to all, and learns their delays.
@@ -102,7 +105,7 @@ func (m *Monitor) hear(peer transport.Peer, answer *fleetpb.Pace, roundTrip time
 	if m.speed.outpacedBy(answer) && shareAHome(m.Maps.Map(), m.Net.Self().Node, peer.Node) {
 		m.outpaced.renew(h.at, longestHolds*m.Hold)
 	}
-	if m.hunger.starvedBeside(answer) && couldStandIn(m.Maps.Map(), m.Net.Self().Node, peer.Node) {
+	if m.hunger.starvedBeside(answer) && m.shouldStandIn(peer.Node) {
 		m.starved.renew(h.at, m.Hold)
 	}
 }

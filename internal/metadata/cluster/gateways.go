@@ -65,7 +65,9 @@ func (m *Map) listGateways() []gatewayLists {
 
 func (m *Map) listGatewaysOf(home *clusterpb.Home) (lists gatewayLists) {
 	open := slices.DeleteFunc(slices.Clone(home.Gateways), func(id uint32) bool { return !isOpen(m.Node(id)) })
-	if lists.all = m.nameGateways(open, home.Standby); home.Pinned == 0 || len(open) < 2 {
+	open = m.withoutStarved(open)
+	lists.all = m.nameGateways(open, home.Standby)
+	if home.Pinned == 0 || len(open) < 2 {
 		return lists
 	}
 	alone := make([][]string, len(open))
@@ -83,6 +85,20 @@ func (m *Map) listGatewaysOf(home *clusterpb.Home) (lists gatewayLists) {
 		}
 	}
 	return lists
+}
+
+// withoutStarved is for a home whose planner has found no gateway to take a starved one's place. The others are planned to be half busy,
+// so they can do without a third. A node that also keeps metadata is marked for far less, and stays.
+func (m *Map) withoutStarved(gateways []uint32) []uint32 {
+	spare := len(gateways) / 3
+	return slices.DeleteFunc(gateways, func(id uint32) bool {
+		node := m.Node(id)
+		if spare == 0 || node.Meta || SlownessOf(node)&Starved == 0 {
+			return false
+		}
+		spare--
+		return true
+	})
 }
 
 func (m *Map) nameGateways(open []uint32, standby uint32) []string {
