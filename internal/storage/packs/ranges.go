@@ -54,11 +54,11 @@ func (p *Packs) RangesReadInto(w *Verification, namespace uint64, packs []*block
 			questions, start = addRange(questions, holder(shard), block.NameOf(namespace, pack, shard), span), start+span.Length
 			readers = append(readers, holder(shard))
 		}
-		read := quorum{stores: readers, needed: len(readers)}
+		path := ""
 		if w != nil {
-			read.path = paths[i]
+			path = paths[i]
 		}
-		glances = append(glances, glance{namespace, pack, spanIn(pack, ranges[2*i], end-ranges[2*i]), read})
+		glances = append(glances, glance{namespace, pack, spanIn(pack, ranges[2*i], end-ranges[2*i]), quorum{readers, len(readers), path}})
 	}
 	glances, standings, sound := p.hearRanges(questions, glances)
 	if sound && w != nil {
