@@ -886,7 +886,10 @@ type Commit struct {
 	// Its source has changed before. If it takes a later file again, the writers of its sources wait for its next attempt.
 	Freezes bool `protobuf:"varint,511,opt,name=freezes,proto3" json:"freezes,omitempty"`
 	// Which branch of that name the transaction must be. It needs level 2.
-	BranchId      uint64 `protobuf:"varint,585,opt,name=branch_id,json=branchId,proto3" json:"branch_id,omitempty"`
+	BranchId uint64 `protobuf:"varint,585,opt,name=branch_id,json=branchId,proto3" json:"branch_id,omitempty"`
+	// For a small commit that only copies files of the head, from level 3 on: the sum of the packs and ranges that the stores have read,
+	// if those were only one replica's word. It gets `source_changed` unless its sources lie just there.
+	RangesRead    *uint64 `protobuf:"fixed64,227,opt,name=ranges_read,json=rangesRead,proto3,oneof" json:"ranges_read,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1036,6 +1039,13 @@ func (x *Commit) GetFreezes() bool {
 func (x *Commit) GetBranchId() uint64 {
 	if x != nil {
 		return x.BranchId
+	}
+	return 0
+}
+
+func (x *Commit) GetRangesRead() uint64 {
+	if x != nil && x.RangesRead != nil {
+		return *x.RangesRead
 	}
 	return 0
 }
@@ -7094,7 +7104,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\tbegin_era\x18P \x01(\v2\x12.varve.v1.RecoveryH\x00R\bbeginEra\x12.\n" +
 	"\x05fence\x18\xab\x04 \x01(\v2\x15.varve.namespace.TurnH\x00R\x05fence\x12.\n" +
 	"\x05batch\x18\x1f \x01(\v2\x16.varve.namespace.BatchH\x00R\x05batchB\x04\n" +
-	"\x02op\"\xd4\x05\n" +
+	"\x02op\"\x8b\x06\n" +
 	"\x06Commit\x121\n" +
 	"\achanges\x18\x01 \x03(\v2\x17.varve.namespace.ChangeR\achanges\x12'\n" +
 	"\x05packs\x18\x02 \x03(\v2\x11.varve.block.PackR\x05packs\x12\x1e\n" +
@@ -7117,11 +7127,14 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"copiesHead\x88\x01\x01\x12+\n" +
 	"\x0ecopies_written\x18\xfe\x03 \x01(\x04H\x03R\rcopiesWritten\x88\x01\x01\x12\x19\n" +
 	"\afreezes\x18\xff\x03 \x01(\bR\afreezes\x12\x1c\n" +
-	"\tbranch_id\x18\xc9\x04 \x01(\x04R\bbranchIdB\x0f\n" +
+	"\tbranch_id\x18\xc9\x04 \x01(\x04R\bbranchId\x12%\n" +
+	"\vranges_read\x18\xe3\x01 \x01(\x06H\x04R\n" +
+	"rangesRead\x88\x01\x01B\x0f\n" +
 	"\r_seek_versionB\r\n" +
 	"\v_asked_headB\x0e\n" +
 	"\f_copies_headB\x11\n" +
-	"\x0f_copies_writtenJ\x04\b\x04\x10\a\"\x86\x01\n" +
+	"\x0f_copies_writtenB\x0e\n" +
+	"\f_ranges_readJ\x04\b\x04\x10\a\"\x86\x01\n" +
 	"\x05Batch\x12'\n" +
 	"\x05packs\x18\x01 \x03(\v2\x11.varve.block.PackR\x05packs\x12\x1e\n" +
 	"\n" +

@@ -426,6 +426,10 @@ func (m *Commit) CloneVT() *Commit {
 		tmpVal := *rhs
 		r.CopiesWritten = &tmpVal
 	}
+	if rhs := m.RangesRead; rhs != nil {
+		tmpVal := *rhs
+		r.RangesRead = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -3834,6 +3838,14 @@ func (m *Commit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x15
 		i--
 		dAtA[i] = 0xc8
+	}
+	if m.RangesRead != nil {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(*m.RangesRead))
+		i--
+		dAtA[i] = 0xe
+		i--
+		dAtA[i] = 0x99
 	}
 	if m.Attempt != nil {
 		size, err := m.Attempt.MarshalToSizedBufferVT(dAtA[:i])
@@ -11346,6 +11358,9 @@ func (m *Commit) SizeVT() (n int) {
 		l = m.Attempt.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.RangesRead != nil {
+		n += 10
+	}
 	if m.AskedHead != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.AskedHead))
 	}
@@ -16203,6 +16218,17 @@ func (m *Commit) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 227:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RangesRead", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.RangesRead = &v
 		case 345:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AskedHead", wireType)
