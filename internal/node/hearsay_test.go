@@ -195,6 +195,7 @@ func TestAGatewayThatRestartsWhileTheRootIsDownTakesTheKeysThatTheOtherNodesVouc
 		nodes, _ := l.clientWith(l.first, gateway).ListNodes(t.Context())
 		return len(nodes) == 10
 	})
+	l.awaitNamings(l.nodes) // The namespace began on three machines, and no snapshot reads without a majority until it has notaries.
 	must(t, gateway.stop())
 	old := config
 	old.FS = disk.PowerLoss(0, 1)
