@@ -1,5 +1,7 @@
 # 383. Slow stores, and gateways that are cut off
 
+The budget for substitutes has been replaced by that of [385](385-going-round-machines-that-stall.md).
+
 ## A slow store
 
 On separate machines the stores' stage had a median of 6.4 ms and a p99 of 26 ([359](359-where-the-time-goes.md)). A shard went to a substitute after 10 ms and three times what the first receipts took. That is about 22 ms there, so the p99 was the time-out plus one more trip.

@@ -73,7 +73,8 @@ This index has the main decisions that stand. The other entries are refinements,
 | Commits travel in batches, on one beat for the whole cluster. | [60](60-batches-and-beats.md), [196](196-one-beat-for-the-cluster.md), [382](382-batching-writes-to-transactions.md) |
 | Nothing waits for a beat unless the rate is high, or cores or disks are short. | [380](380-a-beat-only-while-something-is-short.md) |
 | Replicas vouch for a snapshot, and stores read while a fresh answer is confirmed. | [381](381-reads-in-fewer-round-trips.md) |
-| Slow stores are gone round early, within a budget, and jobs avoid a gateway that is cut off. | [383](383-slow-stores-and-cut-gateways.md) |
+| Slow stores are gone round early, within a budget, and jobs avoid a gateway that is cut off or starved. | [383](383-slow-stores-and-cut-gateways.md), [385](385-going-round-machines-that-stall.md) |
+| A small copy goes by one replica's word, and the log compares what the stores have read. | [384](384-a-copy-goes-by-a-guess.md) |
 | A notary appends what has changed, and nobody waits for a single one. | [370](370-the-notaries-path.md) |
 | An entry is applied while it is being committed, and its writes are kept aside. | [371](371-applying-ahead.md) |
 | A leader that is lost is told from one that is overloaded, and its successor tells the gateways. | [372](372-losing-a-leader.md) |
