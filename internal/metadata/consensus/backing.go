@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -91,12 +92,13 @@ func (r *replica) publishAwaited(holders []ReplicaID) {
 func (l *loop) callNotary(call *backing.Call) {
 	h := l.host
 	h.notesSent.Add(1)
+	sent := time.Now()
 	h.config.Net.Go(call.To, transport.Control, call.Kind, call.Notes, notary.CallTimeout, func(response []byte, err error) {
-		answers := &consensuspb.Notes{}
+		answers, took := &consensuspb.Notes{}, time.Since(sent)
 		if err != nil || answers.UnmarshalVT(response) != nil {
 			answers.Notes = nil
 		}
-		h.inbox.post(func() { l.outbox.Hear(call, answers.Notes) })
+		h.inbox.post(func() { l.outbox.Hear(call, answers.Notes, took) })
 	})
 }
 

@@ -142,7 +142,6 @@ func (b *Backing) Count() Tally {
 	if !held.covers(b.noting) && b.isNoted(nobody) {
 		held = held.join(b.noting)
 		b.outbox.needless--
-		b.note.rememberQuickest()
 		b.note.drop()
 		b.note = nil
 	}
@@ -210,7 +209,12 @@ func (b *Backing) sendNote(most Extent) *Request {
 		note.LastTerm, note.LastIndex = state.Term, most.Index
 	}
 	b.notedAt = b.outbox.ticks
+	isFirstAnswer := note.LastIndex != 0
 	request := b.outbox.NewRequest(b.replica, note, b.sets(), func(answer *consensuspb.Note) {
+		if isFirstAnswer {
+			isFirstAnswer = false
+			b.noteLateVoters(most)
+		}
 		if len(answer.Starts) > 0 {
 			b.dropNotes()
 		}

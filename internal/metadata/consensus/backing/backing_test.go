@@ -1,8 +1,10 @@
 package backing
 
 import (
+	"cmp"
 	"slices"
 	"testing"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -21,6 +23,7 @@ type leader struct {
 	state   State
 	starts  map[transport.Peer]uint64
 
+	delays      map[uint32]time.Duration // of the notaries that take longer than a millisecond
 	calls       []*Call
 	heard       map[uint32]uint64 // by Raft, of each node
 	awaited     []quorum.ReplicaID
@@ -111,7 +114,7 @@ func (l *leader) answer(kind transport.Kind, node uint32, answer *consensuspb.No
 	}
 	call := l.calls[i]
 	l.calls = slices.Delete(l.calls, i, i+1)
-	l.outbox.Hear(call, slices.Repeat([]*consensuspb.Note{answer}, len(call.Notes.Notes)))
+	l.outbox.Hear(call, slices.Repeat([]*consensuspb.Note{answer}, len(call.Notes.Notes)), cmp.Or(l.delays[node], time.Millisecond))
 	l.turn()
 	return call
 }

@@ -1,7 +1,9 @@
 package backing
 
 import (
+	"cmp"
 	"slices"
+	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus/notary"
@@ -9,8 +11,8 @@ import (
 )
 
 // A large set needs about half of its members, and each that is asked costs a call and two syncs. But to ask just enough would be to wait
-// for the slowest of them. So a request goes to one more than it needs, counting the voters that keep up, and first to those that were
-// quickest last time. The rest are asked if it is late. Only time depends on this.
+// for the slowest of them. So a request goes to one more than it needs, counting the voters that keep up, and to those that have lately
+// been quickest (delays.go). The rest are asked if it is late. Only time depends on this.
 
 const (
 	// exploreTicks lie between two notes that go to the whole set, which find out who is quickest by now.
@@ -25,9 +27,8 @@ const (
 type circle struct {
 	set     quorum.Notaries
 	encoded []byte // as a note carries it
-	// quickest made the last note count.
-	quickest   []transport.Peer
-	exploredAt uint64
+	// exploreAt is the tick from which a note goes to all of it again.
+	exploreAt uint64
 
 	// few were chosen last, for that occasion.
 	few       []transport.Peer
@@ -36,7 +37,7 @@ type circle struct {
 
 // occasion is all that a choice depends on. voters and keepingUp have a bit for each member of the set.
 type occasion struct {
-	turn              uint64
+	review            uint64
 	voters, keepingUp uint16
 }
 
@@ -63,24 +64,24 @@ func (b *Backing) sendToFew(request *Request, previous Extent) {
 		request.Send()
 		return
 	}
-	if request.kind == notary.KindNotes && (len(c.quickest) == 0 || o.ticks >= c.exploredAt+exploreTicks) {
-		c.exploredAt = o.ticks
+	if request.kind == notary.KindNotes && o.ticks >= c.exploreAt {
+		c.exploreAt = o.ticks + exploreTicks
 		request.Send()
 		return
 	}
-	now := occasion{turn: o.turns}
+	now := occasion{review: o.reviews}
 	for i, member := range c.set {
 		id := b.voterOn(member.Peer())
 		if id == 0 {
 			continue
 		}
 		now.voters |= 1 << i
-		if id == b.replica.ID() || b.Promised(id).covers(previous) && !b.replica.IsSuspect(id.Peer()) {
+		if id == b.replica.ID() || b.keepsUp(id, previous) {
 			now.keepingUp |= 1 << i
 		}
 	}
 	if c.chosenFor != now || len(c.few) == 0 {
-		c.choose(now, func(peer transport.Peer) bool { return o.isAiling(peer) || b.replica.IsSuspect(peer) })
+		c.choose(now, o.delayOf, func(peer transport.Peer) bool { return o.isAiling(peer) || b.replica.IsSuspect(peer) })
 	}
 	if len(c.few) == 0 {
 		request.Send()
@@ -90,8 +91,12 @@ func (b *Backing) sendToFew(request *Request, previous Extent) {
 	}
 }
 
+func (b *Backing) keepsUp(voter quorum.ReplicaID, previous Extent) bool {
+	return b.Promised(voter).covers(previous) && !b.replica.IsSuspect(voter.Peer()) && !b.outbox.isOftenLate(voter.Peer())
+}
+
 // choose leaves none if even all would have nobody to spare.
-func (c *circle) choose(now occasion, isAiling func(transport.Peer) bool) {
+func (c *circle) choose(now occasion, delayOf func(transport.Peer) time.Duration, isAiling func(transport.Peer) bool) {
 	var holders, sound, ailing []transport.Peer
 	for i, member := range c.set {
 		switch peer := member.Peer(); {
@@ -100,12 +105,11 @@ func (c *circle) choose(now occasion, isAiling func(transport.Peer) bool) {
 		case now.voters&(1<<i) != 0:
 		case isAiling(peer):
 			ailing = append(ailing, peer)
-		case slices.Contains(c.quickest, peer):
-			sound = slices.Insert(sound, 0, peer)
 		default:
 			sound = append(sound, peer)
 		}
 	}
+	slices.SortStableFunc(sound, func(a, b transport.Peer) int { return cmp.Compare(delayOf(a), delayOf(b)) })
 	spareWith := func(another transport.Peer) int {
 		return c.set.Spare(func(peer transport.Peer) bool { return peer == another || slices.Contains(holders, peer) })
 	}
@@ -122,20 +126,6 @@ func (c *circle) choose(now occasion, isAiling func(transport.Peer) bool) {
 				c.few = holders[voters:]
 				return
 			}
-		}
-	}
-}
-
-// rememberQuickest takes a note that has just come to count.
-func (r *Request) rememberQuickest() {
-	c := r.circle
-	if c == nil {
-		return
-	}
-	c.quickest = c.quickest[:0]
-	for _, n := range r.notaries {
-		if n.agreed {
-			c.quickest = append(c.quickest, n.peer)
 		}
 	}
 }

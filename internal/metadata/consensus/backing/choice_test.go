@@ -3,6 +3,7 @@ package backing
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus/notary"
@@ -17,6 +18,10 @@ func newLeaderOfTwelve(t *testing.T) *leader {
 		peers = append(peers, peer(1+node))
 	}
 	l := newLeader(t, quorum.StrictNotaries(peers, quorum.WidestSilence(), func(p transport.Peer) string { return string(rune('a' + p.Node%4)) }))
+	l.delays = map[uint32]time.Duration{}
+	for _, node := range []uint32{4, 5, 6, 7, 8, 12} {
+		l.delays[node] = 2 * time.Millisecond
+	}
 	l.acknowledge(1, 1, 2, 3)
 	l.agree(notary.KindNotes, 9, 10, 11)
 	l.wantHeard(1)
@@ -73,6 +78,43 @@ func TestANoteGoesToTheQuickestAndOneMoreAndWaitsForNoSingleNotary(t *testing.T)
 		}
 		l.agree(notary.KindNotes, slices.Delete(called, slow, slow+1)...)
 		l.wantHeard(2)
+	}
+}
+
+// commitForTicks has all who are called answer, and returns those that were called for the last entry. A late voter answers after them.
+func (l *leader) commitForTicks(ticks int, lateVoters ...uint32) (called []uint32) {
+	for range ticks {
+		l.tick(1)
+		for range 10 {
+			index := l.state.Last + 1
+			l.acknowledge(index, slices.DeleteFunc([]uint32{1, 2, 3}, func(node uint32) bool { return slices.Contains(lateVoters, node) })...)
+			called = l.called(notary.KindNotes)
+			l.agree(notary.KindNotes, called...)
+			l.acknowledge(index, lateVoters...)
+		}
+	}
+	return called
+}
+
+func TestANotaryThatTurnsSlowIsLeftOutUntilItIsQuickAgain(t *testing.T) {
+	l := newLeaderOfTwelve(t)
+	l.delays[9] = 10 * time.Millisecond
+	if called := l.commitForTicks(5); len(called) != 4 || slices.Contains(called, 9) {
+		t.Errorf("node 9 is slow, and it has called %v", called)
+	}
+	delete(l.delays, 9)
+	if called := l.commitForTicks(5 * exploreTicks); !slices.Contains(called, 9) {
+		t.Errorf("node 9 is quick again, and it has called %v", called)
+	}
+}
+
+func TestOneMoreNotaryIsCalledWhileAVoterIsOftenLate(t *testing.T) {
+	l := newLeaderOfTwelve(t)
+	if called := l.commitForTicks(3, 3); len(called) != 5 {
+		t.Errorf("node 3 is late, and it has called %v", called)
+	}
+	if called := l.commitForTicks(exploreTicks); len(called) != 4 {
+		t.Errorf("node 3 is prompt again, and it has called %v", called)
 	}
 }
 

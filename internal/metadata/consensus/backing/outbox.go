@@ -3,8 +3,10 @@ package backing
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/notary"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
 	"github.com/tidewater-imaging/varve/proto/consensuspb"
 )
@@ -19,11 +21,15 @@ const (
 
 // Outbox gathers the requests of all of a host's replicas. Those of one turn share a call to each notary, so a note costs by the node, and not by the entry.
 type Outbox struct {
-	ticks, turns uint64
-	desks        map[way]*desk
-	due          bool // some desk may have a call to make
-	circles      map[setKey]*circle
-	ailingUntil  map[transport.Peer]uint64 // a tick
+	ticks uint64
+	// reviews counts the times at which the best notaries may have become others.
+	reviews     uint64
+	desks       map[way]*desk
+	due         bool // some desk may have a call to make
+	circles     map[setKey]*circle
+	ailingUntil map[transport.Peer]uint64 // a tick
+	// delays are the notaries' nanoseconds for a note, and lateness the share of notes that a voter is late for.
+	delays, lateness means
 	// needless counts the notes that a voter has overtaken, less those that it has not.
 	needless int
 }
@@ -54,12 +60,17 @@ type Call struct {
 
 // NewOutbox returns an empty one.
 func NewOutbox() *Outbox {
-	return &Outbox{desks: map[way]*desk{}, circles: map[setKey]*circle{}, ailingUntil: map[transport.Peer]uint64{}}
+	return &Outbox{desks: map[way]*desk{}, circles: map[setKey]*circle{}, ailingUntil: map[transport.Peer]uint64{}, delays: means{}, lateness: means{}}
 }
 
 // Tick comes before that of any Backing.
 func (o *Outbox) Tick() {
 	o.ticks++
+	o.reviews++
+	if o.ticks%exploreTicks == 0 {
+		o.delays.forgetOld(o.ticks)
+		o.lateness.forgetOld(o.ticks)
+	}
 	o.due = o.due || len(o.desks) > 0
 	maps.DeleteFunc(o.ailingUntil, func(_ transport.Peer, until uint64) bool { return until <= o.ticks })
 }
@@ -89,7 +100,7 @@ func (o *Outbox) Flush(send func(*Call)) {
 	if !o.due {
 		return
 	}
-	o.due, o.turns = false, o.turns+1
+	o.due = false
 	for w, d := range o.desks {
 		if d.calls >= maxCalls && o.ticks < d.sentAt+OverlapTicks {
 			continue
@@ -130,11 +141,14 @@ func newCall(w way, requests []*Request) *Call {
 }
 
 // Hear takes the answers to a call. Unless there is one for each note, the call has failed.
-func (o *Outbox) Hear(call *Call, answers []*consensuspb.Note) {
+func (o *Outbox) Hear(call *Call, answers []*consensuspb.Note, took time.Duration) {
 	d := o.desks[call.way]
 	d.calls, d.awaitedSince, o.due = d.calls-1, o.ticks, true
 	if len(answers) != len(call.requests) || answers[0].GetUnsaved() {
 		o.ailingUntil[call.way.notary.Peer()] = o.ticks + ailingTicks
+		o.reviews++
+	} else if call.Kind == notary.KindNotes {
+		o.delays.note(call.way.notary.Peer(), float64(min(took, longestDelay)), o.ticks)
 	}
 	for i, request := range call.requests {
 		var answer *consensuspb.Note
