@@ -209,12 +209,7 @@ func (b *Backing) sendNote(most Extent) *Request {
 		note.LastTerm, note.LastIndex = state.Term, most.Index
 	}
 	b.notedAt = b.outbox.ticks
-	isFirstAnswer := note.LastIndex != 0
 	request := b.outbox.NewRequest(b.replica, note, b.sets(), func(answer *consensuspb.Note) {
-		if isFirstAnswer {
-			isFirstAnswer = false
-			b.noteLateVoters(most)
-		}
 		if len(answer.Starts) > 0 {
 			b.dropNotes()
 		}

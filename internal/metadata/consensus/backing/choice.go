@@ -76,12 +76,12 @@ func (b *Backing) sendToFew(request *Request, previous Extent) {
 			continue
 		}
 		now.voters |= 1 << i
-		if id == b.replica.ID() || b.keepsUp(id, previous) {
+		if id == b.replica.ID() || b.Promised(id).covers(previous) && !b.replica.IsSuspect(id.Peer()) {
 			now.keepingUp |= 1 << i
 		}
 	}
 	if c.chosenFor != now || len(c.few) == 0 {
-		c.choose(now, o.delayOf, func(peer transport.Peer) bool { return o.isAiling(peer) || b.replica.IsSuspect(peer) })
+		c.choose(now, o.delays.of, func(peer transport.Peer) bool { return o.isAiling(peer) || b.replica.IsSuspect(peer) })
 	}
 	if len(c.few) == 0 {
 		request.Send()
@@ -89,10 +89,6 @@ func (b *Backing) sendToFew(request *Request, previous Extent) {
 	for _, peer := range c.few {
 		request.sendTo(peer)
 	}
-}
-
-func (b *Backing) keepsUp(voter quorum.ReplicaID, previous Extent) bool {
-	return b.Promised(voter).covers(previous) && !b.replica.IsSuspect(voter.Peer()) && !b.outbox.isOftenLate(voter.Peer())
 }
 
 // choose leaves none if even all would have nobody to spare.

@@ -81,16 +81,14 @@ func TestANoteGoesToTheQuickestAndOneMoreAndWaitsForNoSingleNotary(t *testing.T)
 	}
 }
 
-// commitForTicks has all who are called answer, and returns those that were called for the last entry. A late voter answers after them.
-func (l *leader) commitForTicks(ticks int, lateVoters ...uint32) (called []uint32) {
+// commitForTicks has all who are called answer, and returns those that were called for the last entry.
+func (l *leader) commitForTicks(ticks int) (called []uint32) {
 	for range ticks {
 		l.tick(1)
 		for range 10 {
-			index := l.state.Last + 1
-			l.acknowledge(index, slices.DeleteFunc([]uint32{1, 2, 3}, func(node uint32) bool { return slices.Contains(lateVoters, node) })...)
+			l.acknowledge(l.state.Last+1, 1, 2, 3)
 			called = l.called(notary.KindNotes)
 			l.agree(notary.KindNotes, called...)
-			l.acknowledge(index, lateVoters...)
 		}
 	}
 	return called
@@ -105,16 +103,6 @@ func TestANotaryThatTurnsSlowIsLeftOutUntilItIsQuickAgain(t *testing.T) {
 	delete(l.delays, 9)
 	if called := l.commitForTicks(5 * exploreTicks); !slices.Contains(called, 9) {
 		t.Errorf("node 9 is quick again, and it has called %v", called)
-	}
-}
-
-func TestOneMoreNotaryIsCalledWhileAVoterIsOftenLate(t *testing.T) {
-	l := newLeaderOfTwelve(t)
-	if called := l.commitForTicks(3, 3); len(called) != 5 {
-		t.Errorf("node 3 is late, and it has called %v", called)
-	}
-	if called := l.commitForTicks(exploreTicks); len(called) != 4 {
-		t.Errorf("node 3 is prompt again, and it has called %v", called)
 	}
 }
 

@@ -1,78 +1,53 @@
 package backing
 
 import (
+	"maps"
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/transport"
-	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
 )
 
-// On crowded hosts a few machines stall for much of the time, and stay so for tens of seconds. One that answers a single note first proves little,
-// since even those are prompt at times. So an Outbox keeps a mean for each node. Only time depends on this (journal 373).
+// On crowded hosts a few machines stall for much of the time, and stay so for tens of seconds. That one answers a single note first proves little,
+// since even those are prompt at times. So an Outbox keeps a mean of each notary's delay. Only time depends on this (journal 373).
 
 const (
-	// A sample counts for one part in busySamples, or in rareSamples if it is the first for half of exploreTicks. Either way
-	// the mean of a node that turns slow has risen within a second or two.
+	// A call counts for one part in busySamples, or in rareSamples if it is the first for half of exploreTicks. Either way
+	// the mean of a notary that turns slow has risen within a second or two.
 	busySamples, rareSamples = 64, 4
-	// longestDelay is the most that a call counts for, so that a node which was paused is not shunned for long.
-	longestDelay = 200 * time.Millisecond
-	// A voter that is late for more than one note in tolerableLateness is not counted on.
-	tolerableLateness = 10
-	// delayMemoryTicks without a sample make a node unknown again.
+	// longestStall is the most that a call counts for beyond twice the mean, so that a node which was paused is not shunned for long.
+	longestStall = 50 * time.Millisecond
+	// delayMemoryTicks without an answer make a notary unknown again.
 	delayMemoryTicks = 60 * exploreTicks
 )
 
-// runningMean forgets slowly.
-type runningMean struct {
-	value   float64
+// delay is how long a notary has lately taken for a note.
+type delay struct {
+	mean    time.Duration
 	notedAt uint64 // a tick
 }
 
-type means map[transport.Peer]runningMean
+type delays map[transport.Peer]delay
 
-func (m means) note(peer transport.Peer, sample float64, now uint64) {
-	mean, known := m[peer]
-	switch {
-	case !known:
-		mean.value = sample
-	case now >= mean.notedAt+exploreTicks/2:
-		mean.value += (sample - mean.value) / rareSamples
-	default:
-		mean.value += (sample - mean.value) / busySamples
-	}
-	m[peer] = runningMean{mean.value, now}
-}
-
-func (m means) forgetOld(now uint64) {
-	for peer, mean := range m {
-		if now > mean.notedAt+delayMemoryTicks {
-			delete(m, peer)
-		}
-	}
-}
-
-// delayOf returns how long a notary takes for a note. One that has answered none comes last.
-func (o *Outbox) delayOf(peer transport.Peer) time.Duration {
-	mean, known := o.delays[peer]
+func (d delays) note(peer transport.Peer, took time.Duration, now uint64) {
+	last, known := d[peer]
+	samples := time.Duration(busySamples)
 	if !known {
-		return longestDelay
+		samples = 1
+	} else if now >= last.notedAt+exploreTicks/2 {
+		samples = rareSamples
 	}
-	return time.Duration(mean.value)
+	d[peer] = delay{mean: last.mean + (min(took, longestStall+2*last.mean)-last.mean)/samples, notedAt: now}
 }
 
-// noteLateVoters follows a note's first answer. A voter had the entry a round trip before any notary had the note, so it is late if it has not answered by now.
-func (b *Backing) noteLateVoters(noted Extent) {
-	for _, id := range b.voters() {
-		if voter := quorum.ReplicaID(id); voter != b.replica.ID() {
-			late := 0.0
-			if b.Promised(voter).Index < noted.Index {
-				late = 1
-			}
-			b.outbox.lateness.note(voter.Peer(), late, b.outbox.ticks)
-		}
+// of puts a notary last that has answered no note.
+func (d delays) of(peer transport.Peer) time.Duration {
+	last, known := d[peer]
+	if !known {
+		return time.Hour
 	}
+	return last.mean
 }
 
-func (o *Outbox) isOftenLate(voter transport.Peer) bool {
-	return o.lateness[voter].value*tolerableLateness > 1
+func (d delays) forgetOld(now uint64) {
+	maps.DeleteFunc(d, func(_ transport.Peer, last delay) bool { return now > last.notedAt+delayMemoryTicks })
 }

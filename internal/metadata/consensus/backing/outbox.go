@@ -28,8 +28,7 @@ type Outbox struct {
 	due         bool // some desk may have a call to make
 	circles     map[setKey]*circle
 	ailingUntil map[transport.Peer]uint64 // a tick
-	// delays are the notaries' nanoseconds for a note, and lateness the share of notes that a voter is late for.
-	delays, lateness means
+	delays      delays
 	// needless counts the notes that a voter has overtaken, less those that it has not.
 	needless int
 }
@@ -60,7 +59,7 @@ type Call struct {
 
 // NewOutbox returns an empty one.
 func NewOutbox() *Outbox {
-	return &Outbox{desks: map[way]*desk{}, circles: map[setKey]*circle{}, ailingUntil: map[transport.Peer]uint64{}, delays: means{}, lateness: means{}}
+	return &Outbox{desks: map[way]*desk{}, circles: map[setKey]*circle{}, ailingUntil: map[transport.Peer]uint64{}, delays: delays{}}
 }
 
 // Tick comes before that of any Backing.
@@ -69,7 +68,6 @@ func (o *Outbox) Tick() {
 	o.reviews++
 	if o.ticks%exploreTicks == 0 {
 		o.delays.forgetOld(o.ticks)
-		o.lateness.forgetOld(o.ticks)
 	}
 	o.due = o.due || len(o.desks) > 0
 	maps.DeleteFunc(o.ailingUntil, func(_ transport.Peer, until uint64) bool { return until <= o.ticks })
@@ -148,7 +146,7 @@ func (o *Outbox) Hear(call *Call, answers []*consensuspb.Note, took time.Duratio
 		o.ailingUntil[call.way.notary.Peer()] = o.ticks + ailingTicks
 		o.reviews++
 	} else if call.Kind == notary.KindNotes {
-		o.delays.note(call.way.notary.Peer(), float64(min(took, longestDelay)), o.ticks)
+		o.delays.note(call.way.notary.Peer(), took, o.ticks)
 	}
 	for i, request := range call.requests {
 		var answer *consensuspb.Note
