@@ -16,7 +16,7 @@ import (
 const (
 	maxStepsAtOnce = 64
 	// maxHandOversAtOnce bounds those that only gather a home's leaders. Each holds its group up for a round trip or two.
-	maxHandOversAtOnce = 2
+	maxHandOversAtOnce = 8
 	// firstLook is how soon after any news the reconciler looks again whether a newcomer has caught up.
 	firstLook = 10 * time.Millisecond
 	// maxHoldLooks bounds the wait, which doubles, before a step that led to nothing is tried again.

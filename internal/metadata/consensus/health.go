@@ -40,6 +40,7 @@ const (
 type health struct {
 	applies      wait
 	lag          lag
+	trail        trail
 	nextHandOver uint64 // a tick of the loop
 	// holdBack is how long a leader's commands wait for its followers' sake.
 	holdBack time.Duration
@@ -139,8 +140,10 @@ func (r *replica) recentTrouble() uint64 {
 // and would answer "unknown" where this leader can answer "full". A leader that is only behind with applying counts
 // towards that majority, since it still takes entries.
 func (r *replica) handOverIfSick() {
-	now, trouble := r.host.loop.ticks, r.trouble()
-	if trouble < sickTicks || now < r.nextHandOver {
+	now, trailed := r.host.loop.ticks, r.host.loop.trailedTicks()
+	trouble := max(r.trouble(), trailed)
+	isSick := trouble >= sickTicks || trailed > 0
+	if !isSick || now < r.nextHandOver {
 		return
 	}
 	var best ReplicaID

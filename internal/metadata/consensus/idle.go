@@ -228,6 +228,7 @@ func (r *replica) tickFollower() {
 func (r *replica) lulling() bool { return r.leads() && r.quietTicks >= lullTicks }
 
 func (r *replica) tickLeader() {
+	r.tickTrail()
 	r.handOverIfSick()
 	r.holdBack = holdBackFor(r.successorsLag())
 	s := r.survey()

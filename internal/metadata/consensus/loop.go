@@ -88,6 +88,7 @@ type loop struct {
 
 	appends, noRoom wait
 	syncs           uint64 // of the log, at the last tick
+	trailing        trailing
 	catchUp         catchUp
 
 	queue  beat.Queue // of commits

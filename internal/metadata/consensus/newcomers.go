@@ -59,10 +59,12 @@ func (h *Host) HandOver(ctx context.Context, group uint64, to ReplicaID) error {
 		return err
 	}
 	var begun bool // belongs to the loop
-	for range 2 * electionTicks {
+	// As a rule it takes a round trip or two, and the caller has many more groups to hand over.
+	const looksPerTick = 5
+	for range 2 * electionTicks * looksPerTick {
 		h.inbox.post(func() { r.do(func() { begun = begun || r.transferIfFit(to) }) })
 		select {
-		case <-time.After(h.config.Tick):
+		case <-time.After(h.config.Tick / looksPerTick):
 		case <-ctx.Done():
 			return errs.From(ctx.Err(), errs.Unavailable)
 		}

@@ -383,7 +383,7 @@ func (r *replica) steppedDown() {
 	r.cancelSnapshots()
 	clear(r.followers)
 	r.caughtUp, r.unaided, r.quietTicks, r.silentTicks = nil, false, 0, 0
-	r.inStep, r.graceTicks = nil, 0
+	r.inStep, r.graceTicks, r.trail = nil, 0, trail{}
 	if !r.host.keepsLog() { // Else the next leader's heartbeat says what is wanted.
 		r.wanted.Store(0)
 	}

@@ -172,3 +172,6 @@ func (b *Backing) relays() []quorum.ReplicaID {
 	self := b.replica.ID()
 	return slices.DeleteFunc(quorum.ReplicaIDs(b.voters()), func(id quorum.ReplicaID) bool { return id == self || b.Promised(id) == Extent{} })
 }
+
+// OfMajority returns what a majority has promised, whether or not it is backed.
+func (b *Backing) OfMajority() Extent { return b.countPromises().most }
