@@ -118,7 +118,7 @@ func (l *loop) run() {
 		case <-h.ctx.Done():
 		}
 		work, suspects := h.inbox.take(spare, false)
-		l.catchUp, l.now = catchUp{}, time.Now()
+		l.catchUp, l.now = h.newCatchUp(), time.Now()
 		l.fetchFor(work)
 		for _, t := range work {
 			t.run()

@@ -159,8 +159,7 @@ func (r *replica) propose() {
 		p.loggedAt = now
 		p.term, p.index, p.deadline = r.term, r.last+1+uint64(i), p.deadline.Add(p.grace)
 	}
-	r.noteStep()
-	if err := r.raft.Step(r.proposalOf(due)); err != nil {
+	if err := r.stepSending(r.proposalOf(due)); err != nil {
 		r.refuseWaiting(&NotLeader{Leader: ReplicaID(r.raft.BasicStatus().LeadTransferee)})
 		return
 	}
