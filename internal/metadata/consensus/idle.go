@@ -192,6 +192,7 @@ func (r *replica) tick(now time.Time) {
 	}
 	r.tickBacking()
 	if r.leads() {
+		r.allowForSlowLogs(now)
 		r.tickLeader()
 	} else {
 		r.tickFollower()

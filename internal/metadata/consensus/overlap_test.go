@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus/backing"
 )
 
@@ -40,15 +39,13 @@ func TestCommandsAreAnsweredWhileTheNotariesSyncsTakeOverFourSeconds(t *testing.
 
 // A command waits for two syncs of the log, and then for two of the notaries.
 func TestCommandsAreAnsweredWhileTheVotersSyncsAreSlowToo(t *testing.T) {
-	for _, sync := range []time.Duration{2200 * time.Millisecond, 4 * time.Second} {
+	for _, sync := range []time.Duration{2200 * time.Millisecond, 4 * time.Second, 4900 * time.Millisecond} {
 		onStrictStage(t, 3, 8, 1, func(s strictStage) {
 			for _, n := range upTo(3) {
 				s.nodes[n].fs.SetHook(slowSyncs("/log", sync))
 				defer s.nodes[n].fs.SetHook(nil)
 			}
-			if failed := s.countUnanswered(sync); sync == 4*time.Second {
-				knownbug.Expect(s.t, "slow-notaries-leave-commits-unknown", failed > 0, "a command is given up before its note is synced")
-			} else if failed > 0 {
+			if failed := s.countUnanswered(sync); failed > 0 {
 				s.t.Errorf("%d commands had no answer", failed)
 			}
 		})

@@ -75,6 +75,7 @@ type proposal struct {
 	grace       time.Duration // added to the deadline once it has an entry
 	term, index uint64        // of its entry, once it has one
 	loggedAt    time.Time     // likewise
+	inMajority  bool          // a majority is known to have synced that
 	result      any           // once that is applied
 	checked     bool
 	sender      senders // if it is a gateway's batch
@@ -91,7 +92,7 @@ func (p *proposal) finish(result any, err error) {
 }
 
 // Propose offers a command to the group's log. The command must not be changed until done is called, which
-// happens exactly once, maybe before Propose returns, and within about 11 seconds. done must not block.
+// happens exactly once, maybe before Propose returns, and within about 11 seconds, or twice that if the logs are slow. done must not block.
 //
 // With errs.Unknown the command may yet commit. With any other error (*NotLeader, ErrNoGroup, errs.Overloaded,
 // errs.Full, errs.Unavailable, errs.Invalid) it never will. Commands from one goroutine enter the log in order.
@@ -272,6 +273,20 @@ func (r *replica) hurryProposed() {
 		if p.deadline.After(soon) {
 			p.deadline = soon
 		}
+	}
+}
+
+// allowForSlowLogs gives the notaries of an entry as long as if the voters had synced it at once. Where most disks are slow it needs
+// two syncs at each. But an entry that lacks a majority, or only notaries, is given up no later for that.
+func (r *replica) allowForSlowLogs(now time.Time) {
+	if len(r.proposed) == 0 || !r.backing.HasNotaries() {
+		return
+	}
+	for _, p := range slices.Backward(r.proposed[:r.proposedAfter(r.backing.OfMajority().Index)]) {
+		if p.inMajority || p.term != r.term {
+			return
+		}
+		p.inMajority, p.deadline = true, p.deadline.Add(now.Sub(p.loggedAt))
 	}
 }
 

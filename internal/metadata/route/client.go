@@ -23,7 +23,7 @@ import (
 )
 
 // Client reaches the groups from any node. Every call ends within a few seconds, or about SlowTimeout if a
-// replica is at work on it. A query may take longer once others like it have failed for that (timeout.go).
+// replica is at work on it, which for a command is twice that. A query may take longer once others like it have failed for that (timeout.go).
 type Client struct {
 	net     *transport.Net
 	maps    *cluster.Cache

@@ -22,6 +22,8 @@ const (
 	Timeout = 4 * time.Second
 	// SlowTimeout takes its place if a replica is then still at work on the request.
 	SlowTimeout = 10 * time.Second
+	// A command may wait for slow syncs of the log, and then as long for the notaries'. In any other trouble its leader gives it up after about SlowTimeout.
+	slowCommandTimeout = 2 * SlowTimeout
 	// AttemptTimeout is how long a replica may be silent before it is passed over. Each MiB of a command adds as much again.
 	AttemptTimeout = 1500 * time.Millisecond
 	// The pause after each lap round the replicas doubles, up to LongestPause.
@@ -108,6 +110,9 @@ func (s *search) run(ctx context.Context, result interface{ UnmarshalVT([]byte) 
 	timeout := s.attemptTimeout()
 	start, allowed := time.Now(), Timeout+timeout-AttemptTimeout
 	granted := s.grants.of(s.request.Group, s.question)
+	if s.kind == KindPropose {
+		granted = slowCommandTimeout
+	}
 	inTime := func() bool {
 		if time.Since(start) >= allowed && s.atWork() != 0 {
 			allowed = max(allowed, SlowTimeout)
@@ -143,7 +148,7 @@ func (s *search) run(ctx context.Context, result interface{ UnmarshalVT([]byte) 
 			return s.decode(reply.Body, result)
 		case code == errs.Overloaded || code == errs.Full || code == errs.Invalid:
 			return err
-		case code == errs.Unavailable:
+		case code == errs.Unavailable, code == errs.Unknown && time.Since(start) >= SlowTimeout:
 			cause = err
 		}
 		if attempt%max(1, len(s.replicas)) == 0 {
