@@ -12,17 +12,26 @@ const (
 	readCostBytes = 512
 )
 
-// catchUp is what one turn of the loop may still read for followers.
+// catchUp is what the loop may still read for followers.
 type catchUp struct {
 	sending   bool // Raft is reading entries to send them, and so can do with none
 	leftBytes int
 }
 
-func (h *Host) newCatchUp() catchUp {
-	if h.inFlight.requests.Load() > 0 {
-		return catchUp{leftBytes: busyCatchUpBytesPerTurn}
+func (c *catchUp) beginTurn(requestsWait bool) {
+	if requestsWait {
+		c.leftBytes = max(c.leftBytes, busyCatchUpBytesPerTurn)
+	} else {
+		c.leftBytes = catchUpBytesPerTurn
 	}
-	return catchUp{leftBytes: catchUpBytesPerTurn}
+}
+
+// outpace takes new entries. A leader that is overloaded has few turns, and its follower must still gain on the writers.
+func (c *catchUp) outpace(proposed []*proposal) {
+	const lead = 3
+	for _, p := range proposed {
+		c.leftBytes = min(c.leftBytes+lead*(readCostBytes+len(p.data)), catchUpBytesPerTurn)
+	}
 }
 
 // stepResponse steps a follower's response, to which Raft answers with as much of the log as the window holds.

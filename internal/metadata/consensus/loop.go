@@ -118,7 +118,8 @@ func (l *loop) run() {
 		case <-h.ctx.Done():
 		}
 		work, suspects := h.inbox.take(spare, false)
-		l.catchUp, l.now = h.newCatchUp(), time.Now()
+		l.now = time.Now()
+		l.catchUp.beginTurn(h.inFlight.requests.Load() > 0)
 		l.fetchFor(work)
 		for _, t := range work {
 			t.run()

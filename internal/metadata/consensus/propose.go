@@ -171,6 +171,7 @@ func (r *replica) propose() {
 		r.proposed = r.proposed[:n-1]
 	}
 	r.spendPace(due)
+	r.host.loop.catchUp.outpace(due)
 	r.proposed = append(r.proposed, due...)
 	r.waiting, r.quietTicks = slices.Delete(r.waiting, 0, len(due)), 0
 }
