@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/metadata/route"
+	"github.com/tidewater-imaging/varve/proto/metapb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
@@ -51,6 +53,30 @@ func TestAQueryThatNeedsLongerThanASearchLastsIsAnsweredAtLast(t *testing.T) {
 		}
 		if err != nil {
 			g.t.Errorf("a query that needs over 10 s fails however often it is sent: %v", err)
+		}
+	})
+}
+
+// Such is a command that waits for slow logs, and then for slow notaries.
+func TestACommandIsWaitedForAsLongAsItsLeaderIsAtWorkOnIt(t *testing.T) {
+	withTrio(t, func(g *trio) {
+		for _, s := range g.servers[1:] {
+			s.handle(route.KindPropose, func(c call) {
+				send := c.reply
+				c.reply = func(m transport.Message, err error) {
+					if reply, _ := m.(*metapb.Reply); len(reply.GetBody()) > 0 {
+						reply = reply.CloneVT()
+						time.AfterFunc(route.SlowTimeout*9/5, func() { send(reply, err) })
+					} else {
+						send(m, err)
+					}
+				}
+				s.propose(c)
+			})
+		}
+		_, err := g.client.Propose(g.t.Context(), g.ns, &pb.Command{Op: &pb.Command_Advance{Advance: &pb.Advance{}}}, new(route.Doubt))
+		if err != nil {
+			g.t.Error(err)
 		}
 	})
 }
