@@ -12,10 +12,10 @@ func (b *busyNode) slowLogs(sync time.Duration, nodes ...int) {
 }
 
 func TestALeaderWhoseLogTrailsItsFollowersHandsOverWithinASecond(t *testing.T) {
-	for _, sync := range []time.Duration{250 * time.Millisecond, time.Second, 3 * time.Second} {
+	for _, sync := range []time.Duration{100 * time.Millisecond, 250 * time.Millisecond, time.Second, 3 * time.Second} {
 		onBusyNode(t, func(b *busyNode) {
 			b.slowLogs(sync, 1)
-			time.Sleep(16 * defaultTick)
+			time.Sleep(soonTicks * defaultTick)
 			b.wantMoved(len(b.groups))
 		})
 	}
