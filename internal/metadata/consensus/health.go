@@ -169,7 +169,9 @@ func (r *replica) handOverIfSick() {
 	if r.diskTrouble() < trouble/betterFactor && r.host.loop.noRoom.outstanding == 0 {
 		better++
 	}
-	if best == 0 || !quorum.IsMajority(better, len(r.seen.Voters)) {
+	// Those that it trails are such a majority by now, whatever trouble one of them has lately had.
+	isMajority := quorum.IsMajority(better, len(r.seen.Voters)) || trailed > 0 && r.trail.ticks > 0
+	if best == 0 || !isMajority {
 		return
 	}
 	r.host.config.Log.Warn("a leader hands over, since its disk is full or slow, or it has much to apply", "group", fmt.Sprintf("%x", r.group), "to", best)

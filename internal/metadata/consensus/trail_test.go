@@ -21,6 +21,18 @@ func TestALeaderWhoseLogTrailsItsFollowersHandsOverWithinASecond(t *testing.T) {
 	}
 }
 
+func TestALeaderWhoseLogTrailsHandsOverThoughOneFollowerHasLatelyBeenSlow(t *testing.T) {
+	onBusyNode(t, func(b *busyNode) {
+		b.slowLogs(time.Second, 2)
+		time.Sleep(time.Second)
+		b.nodes[2].fs.SetHook(nil)
+		time.Sleep(2 * time.Second)
+		b.slowLogs(time.Second, 1)
+		time.Sleep(soonTicks * defaultTick)
+		b.wantMoved(len(b.groups))
+	})
+}
+
 func TestNoLeaderHandsOverForSyncsThatAreBriefOrShared(t *testing.T) {
 	for name, trouble := range map[string]func(*busyNode){
 		"the leader's is held up once": func(b *busyNode) {
