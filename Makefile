@@ -12,7 +12,7 @@ install = @tool=.tools/$(notdir $(firstword $(subst @, ,$(1)))); \
 	{ echo go install $(1); GOBIN="$(CURDIR)/.tools" go install $(1); }
 
 .PHONY: test tested-programs test-build shiftable-build test-tools old-builds test-namespace test-histories test-lab test-packages test-race test-faults test-clusters
-.PHONY: build quick faults promise-check fuzz simulate mutants ordeal model seeds soak bench scale-bench peers lint alerts proto profile reference demo clean
+.PHONY: build quick faults promise-check fuzz simulate mutants ordeal model seeds soak followers bench scale-bench peers lint alerts proto profile reference demo clean
 
 VERSION ?= $(shell git describe --tags --always --dirty 2>/dev/null)
 # The profile is not named default.pgo, or each build that a test makes with other flags would compile everything again.
@@ -117,6 +117,11 @@ ordeal:
 # It builds as `make build` does: with cgo, Pebble's memory would come from the C library's allocator (journal 18).
 soak:
 	CGO_ENABLED=0 go test -tags long -count=1 -v -timeout 30m -run '^TestSoak' ./test/long
+
+# Watchers and a mirror whose source is recovered to before them, and then beside hot.json. It wants a quiet machine of 32 cores.
+followers: build
+	CGO_ENABLED=0 go test -tags long -count=1 -run '^TestAWatcherAndAMirror' ./test/healing
+	scripts/followers.sh /dev/shm "alone watchers mirror" $(FLAGS)
 
 # Every everyday operation through the command line, Go, Python, fsspec and S3, on a cluster of its own. FLAGS=--help lists the choices.
 bench: build

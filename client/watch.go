@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"iter"
+	"math/rand/v2"
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/names"
@@ -37,9 +38,11 @@ func (c *Client) Watch(ctx context.Context, of Address, options WatchOptions) it
 		folder, err := c.watchedFolder(ctx, of)
 		// The first request does not wait, so that a cluster which cannot be reached at all is not waited for.
 		in := &varvepb.WatchRequest{Namespace: of.Namespace, Folder: folder, After: options.After, WaitMs: 1}
+		// Each poll wakes many watchers at once, which would hold up the commits at the namespace's own gateways (journal 445).
+		spread := rand.Uint64()
 		for answered := false; err == nil; {
 			var out varvepb.WatchResponse
-			err = c.query(ctx, c.near(of.Namespace), "Watch", in, &out)
+			err = c.query(ctx, c.newRetrier(spread), "Watch", in, &out)
 			if err != nil {
 				if answered && waitOut(ctx, err, options.OnOutage) {
 					err = nil

@@ -6,7 +6,7 @@ set -euo pipefail
 
 work=$(mktemp -d "$1/varve-followers.XXXX")
 trap 'kill $(jobs -pr) 2>/dev/null || true; wait; rm -rf "$work"' EXIT
-[ -x bin/followers ] || go build -o bin/ ./lab/followers
+go build -o bin/ ./lab/followers
 
 start_cluster() {
 	bin/varve dev --dir "$work/$1" --port "$2" >/dev/null &

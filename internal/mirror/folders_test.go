@@ -66,6 +66,14 @@ func (s site) citeFolders(random *rand.Rand) (folders map[string]string) {
 				changes, has[path] = append(changes, put(path, fmt.Sprint(path, i))), true
 			}
 		}
+		// A skip from one whole snapshot to the next makes these seem to have lived in between.
+		for _, path := range []string{"a/b/brief", "c/brief"} {
+			if i%8 == 3 {
+				changes = append(changes, put(path, fmt.Sprint(i)))
+			} else if i%8 == 4 {
+				changes = append(changes, client.Delete(path))
+			}
+		}
 		s.commit(changes...)
 		if i%8 == 3 {
 			s.snapshot(fmt.Sprint("whole-", i))

@@ -63,6 +63,13 @@ class Session:
         except Failure as failure:
             raise copy(failure.unapplied()) from None  # Its context holds the original, which would make a cycle.
 
+    def query_aside(self, namespace: str, method: str, request: Mapping[str, Any], same: Same) -> Message:
+        """A query at the gateway that this client has drawn by chance, and not at the namespace's own."""
+        try:
+            return self._repeat("", lambda url: self.transport.call(url, namespace, method, request, same))
+        except Failure as failure:
+            raise copy(failure.unapplied()) from None
+
     def ask(self, at: Address, method: str, request: Mapping[str, Any], same: Same | None = None) -> Message:
         """A query about an address's namespace. If the address is pinned, no later namespace of that name answers it."""
         return self.query(at.namespace, method, {"namespace": at.namespace, **request}, same or same_for(self.config, at))

@@ -48,7 +48,9 @@ class Watch(Iterator[WatchedVersion]):
         return watched
 
     def _ask(self, request: Message) -> Message:
-        return self._session.ask(self._folder, "Watch", {"folder": self._folder.path, **request}, self._same)
+        # Each poll wakes many watchers at once, which would hold up the commits at the namespace's own gateways (journal 445).
+        namespace, folder = self._folder.namespace, self._folder.path
+        return self._session.query_aside(namespace, "Watch", {"namespace": namespace, "folder": folder, **request}, self._same)
 
     def _take(self, page: Message) -> None:
         self._versions: Iterator[Message] = iter(page["versions"])
