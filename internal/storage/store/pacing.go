@@ -37,8 +37,6 @@ type pacing struct {
 	// Only the holder of the turn touches these.
 	bestPerMiB time.Duration
 	restUntil  time.Time
-	// standing is a rest for each MiB, which grows while writes queue, and shrinks slowly while they do not.
-	standing time.Duration
 }
 
 // noteSmall returns the time.
@@ -97,13 +95,7 @@ func (p *pacing) restAfter(bytes int, took time.Duration) time.Duration {
 	}
 	queued := max(0, took-2*p.bestPerMiB*time.Duration(bytes)/(1<<20))
 	if p.shared() {
-		if queued > time.Millisecond {
-			p.standing = min(p.standing*5/4+time.Millisecond, 60*time.Millisecond)
-		} else {
-			p.standing -= p.standing / 16
-		}
-		forBytes := func(perMiB time.Duration) time.Duration { return perMiB * time.Duration(bytes) >> 20 }
-		return max(forBytes(p.standing), min(sharedRestFactor*queued, forBytes(maxRest)))
+		return min(sharedRestFactor*queued, maxRest)
 	}
 	return min(aloneRestFactor*queued, maxRest)
 }
