@@ -8,7 +8,7 @@ Shorter waits, long histories, the fleet's routine, large files, sharing and fol
 | --- | --- |
 | [Balancing and draining moved all of a pack's shards unread](bug-balancing-moves-every-shard-unread.md) | Fixed, also where a move is interrupted. |
 | [A mirror dropped history after its source's retention was raised](bug-skip-trusts-a-raised-retention.md) | Fixed. |
-| [A folder's snapshot passed for a whole tree](bug-folder-snapshot-passes-for-whole.md), so a sync deleted local files | Fixed, except over a mount. |
+| [A folder's snapshot passed for a whole tree](bug-folder-snapshot-passes-for-whole.md), so a sync deleted local files | Fixed. |
 | [A limited key was told of other folders](bug-limited-key-told-of-others.md) | Fixed. |
 | [A key inherits by its name](bug-key-inherits-by-its-name.md) | Fixed. |
 | [A copy is called damaged for its neighbour](bug-copy-damaged-by-a-neighbour.md) | Narrower, and open. |

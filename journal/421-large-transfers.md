@@ -24,4 +24,4 @@ Each part of 8 MiB had the stores read its whole block of 64. But a part publish
 A profile of parallel puts has MD5 at 17%, the stores' receiving and writing at 24%, the gateway's sending at 18%, and its reading at 12%. Parts add the completion's read-back, which is 7% and is promised, and a file for each shard of 1.3 MiB.
 Nothing there is large. The next real step is a cipher that uses VAES, which Go's library lacks.
 
-**`bulk.json` was not shown to hold.** Its one run, at a load of 300 on 32 cores, had no failure or wrong answer, and a p99 of 1.5 s for the small publishes. It had missed its 50 ms before too. It uses the native API on a healthy cluster, which none of these changes touches.
+**`bulk.json` was not shown to hold** (but see [426](426-small-publishes-beside-large-blocks.md)). Its one run, at a load of 300 on 32 cores, had no failure or wrong answer, and a p99 of 1.5 s for the small publishes. It had missed its 50 ms before too. It uses the native API on a healthy cluster, which none of these changes touches.

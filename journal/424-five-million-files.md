@@ -33,7 +33,7 @@ A sync downwards held its whole listing and five maps of its paths, and a dry ru
 | Compare the listing and the local walk side by side | Files that are renamed, and names that only look alike, are out of that order. |
 | The same temporary file as upwards, and 16 bytes of hashes for each path (chosen) | Hashes only decide what is kept or suspected. Dry runs merge sorted runs of 200,000. |
 
-`get -r` downloads while it lists, so it has no whole listing. It keeps a hash of each path's looks, and a file whose hash has come before waits for the end.
+`get -r` downloads while it lists, so it has no whole listing. It keeps a hash of each path's looks, and a file whose hash has come before waits for the end. For a million files that took its peak from 589 MiB to 131.
 
 One run each, at a load of about 200 on 32 cores, with 5,000,000 tiny files in 2,500 folders, in memory:
 

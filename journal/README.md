@@ -97,6 +97,7 @@ This index has the main decisions that stand. The other entries are refinements,
 | S3 is served on the node's own port, and a multipart upload is a transaction. | [51](51-s3-on-the-nodes-own-port.md), [52](52-multipart-uploads.md) |
 | Python keeps the same rule for doubt as Go, and only `close` publishes a file. | [64](64-python.md), [105](105-only-close-publishes.md), [339](339-fs-transaction-holds-files-back-for-a-branch.md) |
 | Large transfers are timed beside a real cluster of MinIO. | [420](420-beside-minio.md), [421](421-large-transfers.md) |
+| Large shards go to the disk in short steps while small ones are coming. | [426](426-small-publishes-beside-large-blocks.md) |
 | An open file asks for more the longer it is read on, and an append names its file's blocks. | [422](422-reading-from-python.md), [423](423-appends.md) |
 | Very many files wait on the disk, and go into a transaction. | [424](424-five-million-files.md) |
 | A mount checks pieces by their hashes, and trusts nothing in its cache. | [425](425-a-mount.md) |
