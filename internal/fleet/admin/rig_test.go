@@ -44,7 +44,7 @@ const (
 // Nothing repairs, collects, or reports a fault of a store's own accord. Its namespace keeps three copies of each file.
 type rig struct {
 	*Fleet
-	t       *testing.T
+	t       testing.TB
 	mesh    *transporttest.Mesh
 	gateway *gateway.Gateway
 	stores  map[uint32]*store.Store
@@ -54,7 +54,7 @@ type rig struct {
 	onRead atomic.Pointer[func(node uint32)]
 }
 
-func must(t *testing.T, err error) {
+func must(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
@@ -68,11 +68,16 @@ func newRig(t *testing.T) *rig { return newRigWith(t, 0, func(*rig) {}) }
 // newRigWith has room for more nodes, which may join before the namespace is made.
 func newRigWith(t *testing.T, more int, join func(*rig)) *rig {
 	t.Parallel()
-	mesh, maps, log := transporttest.New(t, lastNode+more), cluster.NewCache(), slog.New(slog.DiscardHandler)
+	return newRigOf(t, lastNode, more, 4<<20, join)
+}
+
+// newRigOf has stores up to some node.
+func newRigOf(t testing.TB, last uint32, more int, logBytes int64, join func(*rig)) *rig {
+	mesh, maps, log := transporttest.New(t, int(last)+more), cluster.NewCache(), slog.New(slog.DiscardHandler)
 	net := mesh.Net(headNode)
 	r := &rig{Fleet: New(net, maps, route.NewClient(net, maps), time.Minute), t: t, mesh: mesh, stores: map[uint32]*store.Store{}}
 	server, err := host.Open(host.Config{
-		FS: vfs.NewMem(), Dir: "meta", Net: net, Maps: maps, Log: log, MaxLogBytes: 4 << 20,
+		FS: vfs.NewMem(), Dir: "meta", Net: net, Maps: maps, Log: log, MaxLogBytes: logBytes,
 		BackupEvery: backup.DefaultEvery / 10, CompareEvery: time.Hour, ScrubEvery: time.Hour,
 	})
 	must(t, err)
@@ -86,7 +91,7 @@ func newRigWith(t *testing.T, more int, join func(*rig)) *rig {
 	Serve(net, server, sure, sure, report)
 	membership.NewMember(membership.Config{Log: log}, membership.Parts{Net: net, Maps: maps}) // It gives its map to those who ask.
 	must(t, membership.FoundRoot(server.Host(), &membershippb.Identity{ClusterId: transporttest.ClusterID, Node: cluster.FirstNode(record(headNode))}))
-	for id := uint32(headNode + 1); id <= lastNode; id++ {
+	for id := uint32(headNode + 1); id <= last; id++ {
 		disk := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
 			if hook := r.onRead.Load(); hook != nil && op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, ".segment") {
 				(*hook)(id)

@@ -23,8 +23,14 @@ const (
 type stopProgress struct {
 	nodes        []uint32
 	began, ended time.Time
-	// next has the page at which each namespace goes on, which is empty if it is done.
-	next sync.Map // uint64 → []byte
+	places       sync.Map // a namespace's ID → *stopPlace
+}
+
+// stopPlace is where one namespace goes on: at a page, some of whose packs may have been judged.
+type stopPlace struct {
+	from   []byte
+	judged map[blocks.PackName]bool
+	done   bool
 }
 
 // askStores objects to a stop after which packs could not be read, whatever their rows say. The other stores say which shards they have,
@@ -54,35 +60,48 @@ func (f *Fleet) askStores(ctx context.Context, nodes []uint32, t turnout) (why r
 	return why
 }
 
-// countStranded stops at the first page with packs that read now, and would not without the nodes.
+// countStranded stops at the first packs that read now, and would not without the nodes.
 func (r removal) countStranded(ctx context.Context, ns *clusterpb.Namespace, progress *stopProgress) (int, error) {
-	list, withAll := &pb.ListHeld{Node: r.nodes[0], MoreNodes: r.nodes[1:]}, removal{Fleet: r.Fleet, answered: r.answered, failed: r.failed}
-	if !r.listedSince.IsZero() {
-		list.Limit = blocks.MaxHeldPerPage
+	known, _ := progress.places.LoadOrStore(ns.Id, &stopPlace{judged: map[blocks.PackName]bool{}})
+	place := known.(*stopPlace)
+	if place.done {
+		return 0, nil
 	}
-	for {
-		if from, begun := progress.next.Load(ns.Id); begun {
-			list.From = from.([]byte)
-			if len(list.From) == 0 {
-				return 0, nil
-			}
-		}
-		answer, _, err := r.meta.Query(ctx, ns, &pb.Query{Op: &pb.Query_ListHeld{ListHeld: list}})
+	for page, err := range r.screenedPages(ctx, ns, place.from) {
 		if err != nil {
 			return 0, err
 		}
-		page := answer.Held
-		needy := func(packs []*blockpb.Pack) []*blockpb.Pack {
-			return r.unreadable(ctx, ns.Id, r.withoutMargin(ctx, ns.Id, packs))
+		stranded, err := r.countStrandedIn(ctx, ns.Id, page, place.judged)
+		if err != nil || stranded > 0 {
+			return stranded, err
 		}
-		stranded := withAll.countNotLost(ctx, ns.Id, needy(slices.Concat(page.Packs, previousCopiesOf(page.PreviousCopies, needy(page.PreviousCopies.GetSuccessors())))))
-		if err := ctx.Err(); err != nil {
-			return 0, err
-		} else if stranded > 0 {
+		place.from, place.done = page.Next, len(page.Next) == 0
+		clear(place.judged)
+	}
+	return 0, nil
+}
+
+// countStrandedIn notes the packs that it has judged, since to read those of one page may take longer than one answer has.
+func (r removal) countStrandedIn(ctx context.Context, group uint64, page *pb.Held, judged map[blocks.PackName]bool) (int, error) {
+	needy := func(packs []*blockpb.Pack) []*blockpb.Pack {
+		return r.unreadable(ctx, group, r.withoutMargin(ctx, group, packs))
+	}
+	withAll := removal{Fleet: r.Fleet, answered: r.answered, failed: r.failed}
+	all := slices.Concat(page.Packs, previousCopiesOf(page.PreviousCopies, needy(page.PreviousCopies.GetSuccessors())))
+	all = filter(all, func(pack *blockpb.Pack) bool { return !judged[blocks.NameOf(pack.Id)] })
+	for packs := range slices.Chunk(all, blocks.PacksPerInventoryPage) {
+		stranded := withAll.countNotLost(ctx, group, needy(packs))
+		if ctx.Err() != nil {
+			break
+		}
+		if stranded > 0 {
 			return stranded, nil
 		}
-		progress.next.Store(ns.Id, page.Next)
+		for _, pack := range packs {
+			judged[blocks.NameOf(pack.Id)] = true
+		}
 	}
+	return 0, ctx.Err()
 }
 
 // withoutMargin returns the packs that could lose no further shard, by what the other stores say that they have.

@@ -26,7 +26,7 @@ const (
 
 	// The first byte of a page's `from` says how the check goes. A pack's place in a layout, or its ID, follows.
 	ByTable, byLayouts = 't', 'l'
-	// A list of what a node holds goes on from a pack's lane and ID, or from this byte, which is no lane, and a previous copy's key.
+	// A list of what a node holds goes on from a pack's lane and ID, from ByTable and an ID, or from this byte and a previous copy's key.
 	amongPreviousCopies = 0xff
 )
 
@@ -85,14 +85,8 @@ func ListHeld(rows *tables.Reader, q *pb.ListHeld) *pb.Held {
 	}
 	from, pastPacks := bytes.CutPrefix(q.GetFrom(), []byte{amongPreviousCopies})
 	if !pastPacks {
-		limit := PacksPerInventoryPage
-		if q.GetLimit() > PacksPerInventoryPage && schema.ReadHeader(rows).Level >= level.Three {
-			limit = int(min(q.Limit, MaxHeldPerPage))
-		}
-		next := pageByLayouts(rows, from, limit, held, func(pack *blockpb.Pack) {
-			page.Packs = append(page.Packs, WithoutBlocks(pack))
-		})
-		page.Next, from = bytes.TrimPrefix(next, []byte{byLayouts}), nil
+		listHeldPacks(rows, q, held, page)
+		from = nil
 		if len(page.Next) > 0 {
 			return page
 		}
@@ -103,6 +97,27 @@ func ListHeld(rows *tables.Reader, q *pb.ListHeld) *pb.Held {
 		page.Next = schema.TextKey(amongPreviousCopies, page.PreviousCopies.Next)
 	}
 	return page
+}
+
+// listHeldPacks scans the whole table for a compact list, unless the nodes have so few of its packs that it is cheaper to look those up.
+func listHeldPacks(rows *tables.Reader, q *pb.ListHeld, held func(*blockpb.Shard) bool, page *pb.Held) {
+	limit, compact := PacksPerInventoryPage, false
+	if (q.GetLimit() > PacksPerInventoryPage || q.GetCompact()) && schema.ReadHeader(rows).Level >= level.Three {
+		limit, compact = max(limit, int(min(q.Limit, MaxHeldPerPage))), q.Compact
+	}
+	from, byTable := bytes.CutPrefix(q.GetFrom(), []byte{ByTable})
+	if compact && (byTable || len(from) == 0 && cheaperWay(rows, held) == ByTable) {
+		page.Compact, page.Next = compactPageByTable(rows, from, append(slices.Clone(q.MoreNodes), q.Node))
+		return
+	}
+	next := pageByLayouts(rows, q.GetFrom(), limit, held, func(pack *blockpb.Pack) {
+		if compact && pack != nil {
+			page.Compact = appendCompact(page.Compact, shapeOf(pack), flatten(nil, pack.Id, pack.Shards))
+		} else {
+			page.Packs = append(page.Packs, WithoutBlocks(pack))
+		}
+	})
+	page.Next = bytes.TrimPrefix(next, []byte{byLayouts})
 }
 
 func WithoutBlocks(pack *blockpb.Pack) *blockpb.Pack {
