@@ -2,7 +2,8 @@
  * Blocks that move: slices of a stripe, and previous copies (rule 6).
  *
  * Two blocks of one byte lie in pack 1, which waits to be re-coded. Three writers each bring a new pack, by a swap or by
- * an upload of equal bytes. A new pack may be lost at any time until the stores have read it after its entry. A pack
+ * an upload of equal bytes. The second may also merge the first one's stripe into its own, by slices of that stripe.
+ * A new pack may be lost at any time until the stores have read it after its entry. A pack
  * whose shards no row names is erased at once. A d_step that changes the rows is one entry.
  *
  * check: holds
@@ -11,6 +12,9 @@
  * check: kept -DNO_HOLD_COUNT
  * check: counted -DNO_SLICE_PROOF
  * check: counted -DNO_SLICE_COUNT
+ * check: counted -DNO_MERGE_PROOF
+ * check: forgotten -DNO_COUNT_ON_THE_WAY
+ * check: counted -DNO_SECOND_STEP
  */
 #include "promise.h"
 
@@ -19,6 +23,8 @@
 byte home[2] = 1;        /* the pack that a block's row names, or 0 if it has none */
 byte slice[2];           /* the stripe that pack 1's row sends a block on to */
 byte slicedBytes;        /* in that row */
+byte merged[2];          /* the same two for pack 2's row, */
+byte mergedBytes;        /* which a block may reach by its own row or by a slice of pack 1 */
 byte live[PACKS + 1];    /* each pack's live bytes */
 byte holds[PACKS + 1];   /* how many entries keep it as a previous copy */
 byte gave[PACKS + 1];    /* the row of the entry that brought a pack: the set of packs that gave it blocks, */
@@ -26,11 +32,17 @@ byte took[PACKS + 1];    /* and the set of those blocks */
 byte content[PACKS + 1]; /* the set of blocks in its shards */
 byte lost, read;         /* sets of packs */
 
-mtype = { kept, counted }
+mtype = { kept, counted, forgotten }
 hidden byte i, j, was;
 
 #define sliced(b) (home[b] == 1 && slice[b] != 0)
-#define place(b) (sliced(b) -> slice[b] : home[b])
+#define first(b) (sliced(b) -> slice[b] : home[b])
+#define onward(b) (first(b) == 2 && merged[b] != 0)
+#ifdef NO_SECOND_STEP
+#define place(b) (home[b] == 2 && merged[b] != 0 -> merged[b] : first(b))
+#else
+#define place(b) (onward(b) -> merged[b] : first(b))
+#endif
 #define size(set) (has(set, 0) + has(set, 1))
 #define named(p) (live[p] > 0 || holds[p] > 0)
 #define serves(p, b) (named(p) && has(content[p], b) && !has(lost, p))
@@ -38,6 +50,19 @@ hidden byte i, j, was;
 /* A block's row ceases to name its pack. */
 inline leave(b) {
 	live[place(b)]--;
+	if
+#ifdef NO_COUNT_ON_THE_WAY
+	:: onward(b) && !sliced(b) ->
+#else
+	:: onward(b) ->
+#endif
+		mergedBytes--;
+		if
+		:: mergedBytes == 0 -> merged[0] = 0; merged[1] = 0
+		:: else
+		fi
+	:: else
+	fi;
 	if
 	:: sliced(b) ->
 		slicedBytes--;
@@ -69,6 +94,12 @@ inline hold(p, b) {
 #define allLive(p) ((content[p] & ~unsliced) == 0 && (size(unsliced) == live[1] || size(content[p]) == live[1] && leftOutIsDead(p, 0) && leftOutIsDead(p, 1)))
 #endif
 
+#ifdef NO_MERGE_PROOF
+#define mayMerge(p) (live[2] > 0 && (content[p] & ~content[2]) == 0)
+#else
+#define mayMerge(p) ((content[p] & ~content[2]) == 0 && live[2] == size(content[2]))
+#endif
+
 /* The pack that the entry brought reads, or else each of its living blocks does, wherever that lies by now. */
 #define readsNow(p, b) (!has(took[p], b) || home[b] == 0 || !has(lost, place(b)))
 
@@ -88,6 +119,13 @@ active [PACKS - 1] proctype writer() {
 			for (i : 0 .. 1) {
 				if
 				:: has(content[p], i) -> slice[i] = p; slicedBytes++; live[1]--; was = 1; hold(p, i)
+				:: else
+				fi
+			}
+		:: p == 3 && from == 2 && mayMerge(p) ->
+			for (i : 0 .. 1) {
+				if
+				:: has(content[p], i) -> merged[i] = p; mergedBytes++; live[2]--; was = 2; hold(p, i)
 				:: else
 				fi
 			}
@@ -139,6 +177,7 @@ init {
 		for (j : 1 .. PACKS) {
 			promise(counted, live[j] == (place(0) == j) + (place(1) == j))
 		};
+		promise(forgotten, mergedBytes == onward(0) + onward(1));
 		skip
 	}
 	od

@@ -68,6 +68,7 @@ func (a *app) serveCommand() *cobra.Command {
 	flags.DurationVar(&config.NameRest, "name-rest", 0, "how long a deleted namespace's name rests, which must be longer than any S3 client retries (default 2h)")
 	flags.DurationVar(&config.RepairAfter, "repair-after", 0, "how long a node may be down before its shards are rebuilt (default 10m)")
 	flags.DurationVar(&config.ReplaceAfter, "replace-after", 0, "how long a node may be down before its small replicas are replaced, and must be up to get its share; from 1m on, large ones wait up to 10m (default 1m)")
+	flags.DurationVar(&config.MergeAfter, "merge-after", 0, "how old small stripes are at least before they are merged into large ones (default 1h)")
 	flags.DurationVar(&config.RecodeAfter, "recode-after", 0, "how long small blocks stay copies before they are re-coded (default 10m)")
 	flags.DurationVar(&config.ScrubEvery, "scrub-every", 0, "how often every shard, and every row of a large namespace, is read and checked (default 336h)")
 	flags.DurationVar(&config.CompareEvery, "compare-every", 0, "how often replicas compare digests, and logs and tables are scrubbed (default 6h)")

@@ -99,7 +99,9 @@ type Config struct {
 	// RepairBytesPerSecond is a store's budget for rebuilding and moving shards. 0 means the defaults above.
 	RepairAfter, ReplaceAfter, RecodeAfter, ScrubEvery time.Duration
 	RepairBytesPerSecond                               int64
-	Log                                                *slog.Logger
+	// MergeAfter is how old small stripes are at least before they are merged into large ones. 0 means an hour.
+	MergeAfter time.Duration
+	Log        *slog.Logger
 
 	// FS, Listener and Dial are the seams for faults. Nil means the real disk, and TCP. Run closes the Listener.
 	FS       vfs.FS
@@ -143,7 +145,7 @@ func (c Config) withDefaults() (Config, error) {
 	case c.Dir == "" || (c.Listen == "" && c.Listener == nil):
 		return c, errs.New(errs.Invalid, "a node needs a directory and an address to listen on")
 	case min(c.ReserveBytes, c.GatewayMemoryBytes, c.TableMemoryBytes, c.MaxLogBytes, c.KeptLogBytes, c.RepairBytesPerSecond, int64(c.SmallCluster)) < 0,
-		min(c.Tick, c.Beat, c.QueueDelay, c.LeaseLife, c.TransactionLife, c.TrashFor, c.NameRest, c.RepairAfter, c.ReplaceAfter, c.RecodeAfter, c.ScrubEvery, c.CompareEvery, c.HungAfter, c.ReadTimeout) < 0:
+		min(c.Tick, c.Beat, c.QueueDelay, c.LeaseLife, c.TransactionLife, c.TrashFor, c.NameRest, c.RepairAfter, c.ReplaceAfter, c.RecodeAfter, c.MergeAfter, c.ScrubEvery, c.CompareEvery, c.HungAfter, c.ReadTimeout) < 0:
 		return c, errs.New(errs.Invalid, "a node's sizes and times cannot be negative")
 	case c.TableMemoryBytes != 0 && c.TableMemoryBytes < leastTableMemoryBytes:
 		return c, errs.New(errs.Invalid, "--table-memory is %d bytes, and must be at least %dKiB; give it a unit, such as MiB", c.TableMemoryBytes, leastTableMemoryBytes>>10)

@@ -69,6 +69,9 @@ func newMetrics(current *atomic.Pointer[running], sharesProcess bool) http.Handl
 			Name: "varve_recoded_bytes_total", Help: "Bytes of blocks that went from copies to stripes in the namespaces that this node leads.",
 		}, upkept(func(f collect.Figures) float64 { return float64(f.RecodedBytes) })),
 		prometheus.NewCounterFunc(prometheus.CounterOpts{
+			Name: "varve_merged_bytes_total", Help: "Bytes of blocks that went from small stripes to large ones in the namespaces that this node leads.",
+		}, upkept(func(f collect.Figures) float64 { return float64(f.MergedBytes) })),
+		prometheus.NewCounterFunc(prometheus.CounterOpts{
 			Name: "varve_scrubbed_bytes_total", Help: "Bytes of shards that this node has read and checked by scrubbing.",
 		}, upkept(func(f collect.Figures) float64 { return float64(f.ScrubbedBytes) })),
 		prometheus.NewCounterFunc(prometheus.CounterOpts{

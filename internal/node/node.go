@@ -233,7 +233,7 @@ func (n *node) live(ctx context.Context, front *front) error {
 	running.connections, running.monitor = n.connections, monitor
 	running.upkeep = collect.Start(collect.Config{
 		Net: parts.Net, Maps: parts.Maps, Meta: parts.Meta.ForUpkeep(), Store: n.store, Server: n.server,
-		LeaseLife: n.LeaseLife, TrashFor: n.TrashFor, RecodeAfter: n.RecodeAfter, ScrubEvery: n.ScrubEvery, Log: n.Log,
+		LeaseLife: n.LeaseLife, TrashFor: n.TrashFor, RecodeAfter: n.RecodeAfter, MergeAfter: n.MergeAfter, ScrubEvery: n.ScrubEvery, Log: n.Log,
 	})
 	n.onClose(func() error { running.upkeep.Close(); return nil })
 	running.member.FenceStore = running.upkeep.Fence

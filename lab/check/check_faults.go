@@ -182,6 +182,7 @@ func (c *checker) checkWaits() {
 		seenRecoded += h.bytesSeenRecoded()
 	}
 	c.add(KiBRecoded, max(int(work[MetricRecoded]), seenRecoded)>>10)
+	c.add(KiBMerged, int(work[metricMerged])>>10)
 	c.add(KiBCollected, int(work[metricCollected])>>10)
 	c.add("work: replicas promoted", int(work[MetricPromoted]))
 	c.add("work: digests agreed", int(work[MetricAgreements]))

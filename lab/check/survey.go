@@ -18,6 +18,7 @@ const (
 
 	MetricRepaired   = "varve_repaired_shards_total"
 	MetricRecoded    = "varve_recoded_bytes_total"
+	metricMerged     = "varve_merged_bytes_total"
 	metricCollected  = "varve_collected_bytes_total"
 	MetricPromoted   = "varve_replicas_promoted_total"
 	MetricAgreements = "varve_digest_agreements_total"

@@ -20,6 +20,7 @@ const (
 const (
 	ShardsRepaired = "work: shards repaired"
 	KiBRecoded     = "work: KiB re-coded"
+	KiBMerged      = "work: KiB merged"
 	KiBCollected   = "work: KiB collected"
 )
 

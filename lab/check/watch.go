@@ -146,10 +146,11 @@ func (r *Run) Metrics(ctx context.Context, url string) (map[string]float64, erro
 		return nil, err
 	}
 	text, metrics := string(page), map[string]float64{}
-	for _, metric := range []string{MetricRepaired, MetricRecoded, metricCollected, MetricPromoted, MetricAgreements, MetricMismatches, MetricRecovering, MetricMoving} {
+	for _, metric := range []string{MetricRepaired, MetricRecoded, metricMerged, metricCollected, MetricPromoted, MetricAgreements, MetricMismatches, MetricRecovering, MetricMoving} {
 		_, rest, _ := strings.Cut(text, "\n"+metric+" ")
 		figure, _, _ := strings.Cut(rest, "\n")
-		if metrics[metric], err = strconv.ParseFloat(figure, 64); err != nil {
+		metrics[metric], err = strconv.ParseFloat(figure, 64)
+		if err != nil && metric != metricMerged { // The last release has no such metric.
 			return nil, fmt.Errorf("%s has no %s", url, metric)
 		}
 	}

@@ -53,7 +53,7 @@ func (s *site) run(ctx context.Context, seed uint64) Result {
 	}
 	s.log.Info("the run is over", "summary", played.Summary())
 	if verdict := played.Verdict; verdict != nil {
-		for _, name := range []string{check.ShardsRepaired, check.KiBRecoded, check.KiBCollected, check.QuotasReached} {
+		for _, name := range []string{check.ShardsRepaired, check.KiBRecoded, check.KiBMerged, check.KiBCollected, check.QuotasReached} {
 			result.Counts[name] = verdict.Counts[name]
 		}
 		for _, name := range []string{check.VersionsKept, check.PartsRead} {

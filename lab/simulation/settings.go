@@ -54,6 +54,7 @@ func drawSettings(seed uint64) settings {
 	s.Node.TableMemoryBytes = oneOf[int64](r, 0, 256<<10, 2<<20)
 	// Of the followers that come back, some then get the log that was kept, and some find that it has given way.
 	s.Node.KeptLogBytes = []int64{0, 0, 256 << 10, 4 << 20}[seed/3%4]
+	s.Node.MergeAfter = []time.Duration{second / 2, 2 * second}[seed/7%2]
 	if seed%heavyOneIn == 0 {
 		s.makeHeavy()
 	}

@@ -60,14 +60,26 @@ func (m *model) isWhole(pack *blockpb.Pack) bool {
 
 // packHolding returns where the rows say that a block lies, or nil. Placement is no part of the model.
 func (s *sim) packHolding(b *blockpb.Block) *blockpb.Pack {
+	way, pack := s.wayTo(b)
+	s.reachIf(len(way) > 1, "sliced")
+	s.reachIf(len(way) > 2, "sliced twice")
+	return pack
+}
+
+// wayTo returns the pack that a block's row names, those that slices lead on to, and the last of them.
+func (s *sim) wayTo(b *blockpb.Block) (way []blocks.PackName, last *blockpb.Pack) {
 	row, pack := &pb.Block{}, &pb.Pack{}
 	if s.batch.Get(schema.TextKey(schema.Blocks, b.Sha256), row) {
 		s.batch.Get(schema.PackKey(row.Pack), pack)
+		way = append(way, blocks.NameOf(row.Pack))
 	}
-	if stripe, _, sliced := blocks.FollowSlices(pack.Slices, row.Offset); sliced {
-		pack, s.reached["sliced"] = blocks.ReadPack(&s.batch.Reader, stripe.Into(&blockpb.PackId{})), true
+	for offset := row.Offset; ; {
+		stripe, onward, sliced := blocks.FollowSlices(pack.Slices, offset)
+		if !sliced {
+			return way, pack.Pack
+		}
+		way, pack, offset = append(way, stripe), blocks.ReadPack(&s.batch.Reader, stripe.Into(&blockpb.PackId{})), onward
 	}
-	return pack.Pack
 }
 
 func (s *sim) writePacks(blocks []*blockpb.Block, schemeOf func(*blockpb.Block) *block.Scheme) (packs []*blockpb.Pack) {
@@ -155,7 +167,7 @@ func (s *sim) changeSomeNode() {
 
 // rewriting does what upkeep does with a Survey, though at times with another scheme. It is nil if there is nothing to do.
 func (s *sim) rewriting(survey *pb.Survey, careless bool) *pb.Command {
-	r, swap := s.read(), &pb.Swap{}
+	r, swap := s.read(), &pb.Swap{Merges: survey.SmallStripes != nil}
 	defer r.rows.Close()
 	var blocks []*blockpb.Block
 	schemes := map[*blockpb.Block]*block.Scheme{}
@@ -177,7 +189,11 @@ func (s *sim) rewriting(survey *pb.Survey, careless bool) *pb.Command {
 }
 
 func (s *sim) rewriteSome() {
-	if swap := s.rewriting(&pb.Survey{DeadSixteenths: oneOf[uint32](s, 0, 0, 8), MostBytes: oneOf[uint64](s, 1, 1<<20)}, s.oneIn(5)); swap != nil {
+	survey := &pb.Survey{DeadSixteenths: oneOf[uint32](s, 0, 0, 8), MostBytes: oneOf[uint64](s, 1, 1<<20)}
+	if s.index()%3 == 0 {
+		survey.SmallStripes = &pb.SmallStripes{BeforeLease: s.index()}
+	}
+	if swap := s.rewriting(survey, s.oneIn(5)); swap != nil {
 		if s.oneIn(3) {
 			s.inFlight = append(s.inFlight, swap)
 		} else {
@@ -431,9 +447,10 @@ func (s *sim) checkNothingRemains() {
 		for _, b := range file.blocks {
 			pack := s.packHolding(b)
 			references[string(b.Sha256)]++
-			row := &pb.Block{}
-			s.batch.Get(schema.TextKey(schema.Blocks, b.Sha256), row)
-			packRows[blocks.NameOf(row.Pack)], packRows[blocks.NameOf(pack.Id)] = true, true
+			way, _ := s.wayTo(b)
+			for _, name := range way {
+				packRows[name] = true
+			}
 			shards[string(schema.PackKey(pack.Id))], layouts[string(blocks.LayoutKey(pack))] = len(pack.Shards), true
 			for _, shard := range pack.Shards {
 				if shard.Replacement != nil {

@@ -72,7 +72,7 @@ func rarePaths() []string {
 		"spill over other commits", "jobs full", "jobs share an entry", "large condition refused", "source sought", "write answered by its job",
 		"key replayed for a transaction", "fate forgotten", "expiry beside a command", "patience renewed", "pack too weak",
 		"dead file inline", "versions share an entry", "batch cut short", "batch's packs refused",
-		"replacement made", "replacement refused", "shard faulty", "re-coded", "sliced", "disk wiped", "fallback ended", "fallback was repaired",
+		"replacement made", "replacement refused", "shard faulty", "re-coded", "sliced", "sliced twice", "disk wiped", "fallback ended", "fallback was repaired",
 		"resolved by ours", "resolved by theirs", "resolved by writing again", "resolved in pieces", "ours puts a file back", "condition outlasts ours",
 		"branch merged", "branch behind retention", "branch's name used again", "name refused to a branch", "name refused to a snapshot",
 		"former branch meant by its ID", "former branch meant by its key", "branch's ID asked for", "snapshot made again",

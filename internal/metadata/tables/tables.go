@@ -110,6 +110,9 @@ func (r *Reader) Uncounted(read func()) {
 	r.work = work
 }
 
+// Charge counts work that was left out when it was done.
+func (r *Reader) Charge(work int) { r.work += work }
+
 const bytesPerWork = 512
 
 // Fail records that the rows contradict each other, which is as final as a failed read.

@@ -17,21 +17,51 @@ const (
 	movedBytes = hashBytes + 3*4
 )
 
-// leadsTo reports whether a reader of a block's row comes to that offset of that pack.
-func (p *pass) leadsTo(row *pb.Block, key []byte, offset uint64) bool {
-	if named := packKey(row.Pack); !bytes.Equal(named, p.slicedKey) {
-		pack := &pb.Pack{}
-		p.rows.Get(named, pack)
-		p.slicedKey, p.slices = named, pack.Slices[:len(pack.Slices)/sliceBytes*sliceBytes]
+// mostSlicesOnAWay ends a way that leads in a circle.
+const mostSlicesOnAWay = 1000
+
+// leadsTo reports whether a reader of a block's row comes to that offset of that pack, and by the slices of which packs.
+func (p *pass) leadsTo(row *pb.Block, key []byte, offset uint64) (through [][]byte, arrives bool) {
+	at, atOffset := packKey(row.Pack), uint64(row.Offset)
+	for len(through) < mostSlicesOnAWay {
+		slice := sliceWith(p.slicesOf(at, len(through)), atOffset)
+		if slice == nil {
+			return through, bytes.Equal(at, key) && atOffset == offset
+		}
+		from, length, to := uint64(binary.BigEndian.Uint32(slice)), uint64(binary.BigEndian.Uint32(slice[4:])), uint64(binary.BigEndian.Uint32(slice[8:]))
+		if atOffset+uint64(row.Size) > from+length {
+			break
+		}
+		through, at, atOffset = append(through, at), inTable(tablePacks, slice[12:]), to+atOffset-from
 	}
-	for slice := range slices.Chunk(p.slices, sliceBytes) {
-		from, length, to := binary.BigEndian.Uint32(slice), binary.BigEndian.Uint32(slice[4:]), binary.BigEndian.Uint32(slice[8:])
-		if row.Offset >= from && row.Offset < from+length {
-			return row.Offset+row.Size <= from+length && bytes.Equal(slice[12:], key[1:]) && uint64(to+row.Offset-from) == offset
+	return nil, false
+}
+
+func sliceWith(all []byte, offset uint64) []byte {
+	for slice := range slices.Chunk(all, sliceBytes) {
+		from, length := uint64(binary.BigEndian.Uint32(slice)), uint64(binary.BigEndian.Uint32(slice[4:]))
+		if offset >= from && offset < from+length {
+			return slice
 		}
 	}
-	return bytes.Equal(p.slicedKey, key) && uint64(row.Offset) == offset
+	return nil
 }
+
+// slicesOf remembers a pack for each step of a way, since the next block's is mostly the same.
+func (p *pass) slicesOf(key []byte, step int) []byte {
+	if step == len(p.lastWay) {
+		p.lastWay = append(p.lastWay, slicedPack{})
+	}
+	last := &p.lastWay[step]
+	if !bytes.Equal(key, last.key) {
+		pack := &pb.Pack{}
+		p.rows.Get(key, pack)
+		last.key, last.slices = key, pack.Slices[:len(pack.Slices)/sliceBytes*sliceBytes]
+	}
+	return last.slices
+}
+
+type slicedPack struct{ key, slices []byte }
 
 // movedFrom checks what a pack's row says of the blocks that have left it.
 func (p *pass) movedFrom(key []byte, row *pb.Pack) {

@@ -168,9 +168,14 @@ func (p *pass) liveBytes(key []byte, packRow *pb.Pack) (live uint64) {
 	p.rows.Get(contentsKey(key, packRow), contents)
 	for _, b := range blocksOf(contents) {
 		blockKey, row := inTable(tableBlocks, b.Sha256), &pb.Block{}
-		if len(b.Sha256) == hashBytes && p.rows.Get(blockKey, row) && row.Size == b.Size && p.leadsTo(row, key, offset) {
-			if named := packKey(row.Pack); !bytes.Equal(named, key) {
-				p.add(bookSlices, named, uint64(b.Size))
+		var through [][]byte
+		lies := len(b.Sha256) == hashBytes && p.rows.Get(blockKey, row) && row.Size == b.Size
+		if lies {
+			through, lies = p.leadsTo(row, key, offset)
+		}
+		if lies {
+			for _, sliced := range through {
+				p.add(bookSlices, sliced, uint64(b.Size))
 			}
 			p.take(bookPlaces, blockKey, 1)
 			live += uint64(b.Size)

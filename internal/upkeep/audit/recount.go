@@ -39,8 +39,8 @@ type pass struct {
 	layers map[uint64]bool
 	// thinning is what the header should say of that.
 	thinning pb.Thinning
-	// slices are those of the pack that a block's row named last.
-	slicedKey, slices []byte
+	// lastWay has the packs that a block's row led through last.
+	lastWay []slicedPack
 }
 
 // Recount is the part of an audit that needs no disks. It returns the faults in words.

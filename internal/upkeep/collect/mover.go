@@ -61,6 +61,8 @@ type load struct {
 	bytes  int
 	// makesRoom says that the blocks keep their scheme, and so take no more than they leave behind.
 	makesRoom bool
+	// merges says that its stripes may be sliced, which leaves the rows of their blocks alone.
+	merges bool
 	// from is set if the places are a previous copy's, and is the pack that the rows have the blocks in.
 	from *blockpb.PackId
 
@@ -198,7 +200,7 @@ func (e doubtfulSwapError) Unwrap() error { return e.error }
 func (m *mover) swap(ctx context.Context, ns *clusterpb.Namespace, loads []*load) error {
 	swap, written := &pb.Swap{}, slices.DeleteFunc(slices.Clone(loads), func(l *load) bool { return l.pack == nil })
 	for _, l := range written {
-		swap.Packs = append(swap.Packs, l.pack)
+		swap.Packs, swap.Merges = append(swap.Packs, l.pack), swap.Merges || l.merges
 		for _, place := range l.places {
 			swap.From = append(swap.From, cmp.Or(l.from, place.Pack.Id))
 		}

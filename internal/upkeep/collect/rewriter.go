@@ -39,6 +39,7 @@ type rewriter struct {
 	readBacks    readBacks
 	due          backlog
 	recodedBytes atomic.Uint64
+	mergedBytes  atomic.Uint64
 	// Surveys take turns, so that those of one beat do not crowd commits off a small machine.
 	surveying sync.Mutex
 	slice     background.Slice
@@ -112,6 +113,7 @@ func newRewriter(c Config) *rewriter {
 func (r *rewriter) run(ctx context.Context) {
 	defer r.mover.leases.Close()
 	defer r.rounds.Wait()
+	r.rounds.Go(func() { r.merge(ctx) })
 	ticker := pulse.NewTicker(pollInterval)
 	defer ticker.Stop()
 	for ctx.Err() == nil {

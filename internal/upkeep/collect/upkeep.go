@@ -30,6 +30,7 @@ import (
 const (
 	defaultTrashFor   = time.Hour
 	defaultQuietAfter = 4 * time.Second
+	defaultMergeAfter = time.Hour
 	// DefaultRecodeAfter and DefaultScrubEvery stand in for zeros in a Config.
 	DefaultRecodeAfter = 10 * time.Minute
 	DefaultScrubEvery  = 14 * 24 * time.Hour
@@ -52,6 +53,8 @@ type Config struct {
 	QuietAfter time.Duration
 	// RecodeAfter is how long small blocks stay copies. 0 means 10 minutes.
 	RecodeAfter time.Duration
+	// MergeAfter is how old small stripes are at least before they are merged. 0 means an hour.
+	MergeAfter time.Duration
 	// ScrubEvery is how often the store reads every shard. 0 means 14 days.
 	ScrubEvery time.Duration
 	Log        *slog.Logger
@@ -71,6 +74,7 @@ type Upkeep struct {
 func Start(c Config) *Upkeep {
 	c.TrashFor, c.QuietAfter = cmp.Or(c.TrashFor, defaultTrashFor), cmp.Or(c.QuietAfter, defaultQuietAfter)
 	c.RecodeAfter, c.ScrubEvery = cmp.Or(c.RecodeAfter, DefaultRecodeAfter), cmp.Or(c.ScrubEvery, DefaultScrubEvery)
+	c.MergeAfter = cmp.Or(c.MergeAfter, defaultMergeAfter)
 	ctx, stop := context.WithCancel(context.Background())
 	u := &Upkeep{stop: stop}
 	var loops []func(context.Context)
@@ -117,8 +121,8 @@ func (u *Upkeep) Worked() (bytes, shards, batches uint64) {
 // Figures tell how a node's upkeep is doing.
 type Figures struct {
 	// CollectedBytes counts the bytes of shards purged, and RewrittenBytes those of blocks moved, of which
-	// RecodedBytes went from copies to stripes.
-	CollectedBytes, RewrittenBytes, RecodedBytes uint64
+	// RecodedBytes went from copies to stripes, and MergedBytes from small stripes to large ones.
+	CollectedBytes, RewrittenBytes, RecodedBytes, MergedBytes uint64
 	// ScrubbedBytes were read by scrubbing, which has ended ScrubPasses, and Faults counts the shards that the store has found unsound.
 	ScrubbedBytes, ScrubPasses, Faults uint64
 	// Overdue is the age of the oldest work that is due on this node and not done, expiry included.
@@ -134,7 +138,7 @@ func (u *Upkeep) Figures() (f Figures) {
 		f.Overdue = max(c.ordersDue.age(), c.verdictsDue.age(), c.deletionsDue.age(), c.trashDue.age(), c.Store.Overdue(c.TrashFor))
 	}
 	if r := u.rewriter; r != nil {
-		f.RewrittenBytes, f.RecodedBytes = r.mover.movedBytes.Load(), r.recodedBytes.Load()
+		f.RewrittenBytes, f.RecodedBytes, f.MergedBytes = r.mover.movedBytes.Load(), r.recodedBytes.Load(), r.mergedBytes.Load()
 		f.Overdue = max(f.Overdue, r.due.age(), u.pusher.due.age(), r.Server.Overdue())
 	}
 	return f

@@ -41,7 +41,7 @@ type blockRow struct {
 	overwrites bool
 	// released references are taken off at the entry's end, so that their rows can be read together.
 	released uint64
-	// via, unless nil, is the pack that the stored row names, at viaOffset, and whose slices lead on to a stripe.
+	// via, unless nil, is the pack that the stored row names, at viaOffset, and whose slices lead on to a stripe, and perhaps on from there.
 	via       *packRow
 	viaOffset uint32
 
@@ -87,6 +87,7 @@ func (known *Cache) entry(rows *tables.Reader, hash []byte) *blockRow {
 	if !entry.read {
 		entry.load(rows)
 		known.follow(rows, entry)
+		known.followMerges(rows, entry)
 	}
 	return entry
 }
@@ -99,6 +100,21 @@ func (known *Cache) follow(rows *tables.Reader, entry *blockRow) {
 	named := known.findPack(rows, NameOf(entry.row.Pack))
 	if stripe, offset, sliced := FollowSlices(named.slices, entry.row.Offset); sliced {
 		entry.via, entry.viaOffset = named, entry.row.Offset
+		entry.row.Pack, entry.row.Offset = stripe.Into(&entry.packRoom), offset
+	}
+}
+
+// followMerges goes on from the stripe that follow has come to, which may since have been merged into another.
+func (known *Cache) followMerges(rows *tables.Reader, entry *blockRow) {
+	for steps := 1; entry.via != nil; steps++ {
+		stripe, offset, sliced := FollowSlices(known.peekAtPack(rows, NameOf(entry.row.Pack)).slices, entry.row.Offset)
+		if !sliced {
+			return
+		}
+		if steps == maxSliceSteps {
+			rows.Fail(fmt.Errorf("the slices that lead to block %x have no end", entry.key[1:]))
+			return
+		}
 		entry.row.Pack, entry.row.Offset = stripe.Into(&entry.packRoom), offset
 	}
 }
@@ -124,6 +140,14 @@ func (known *Cache) readAll(rows *tables.Reader) {
 	}
 	for _, entry := range unloaded {
 		known.follow(rows, entry)
+	}
+	for _, entry := range unloaded {
+		if entry.via != nil && !known.unreadPack(NameOf(entry.row.Pack)).found {
+			rows.Expect(known.packKey(NameOf(entry.row.Pack)))
+		}
+	}
+	for _, entry := range unloaded {
+		known.followMerges(rows, entry)
 	}
 	known.unloaded = slices.Delete(unloaded, 0, len(unloaded))
 }
@@ -182,10 +206,15 @@ func (known *Cache) keep(key []byte) []byte {
 func (known *Cache) vacate(entry *blockRow) *packRow {
 	from := known.unreadPack(NameOf(entry.row.Pack))
 	known.take(from, entry.row.Size, 0)
-	if entry.via != nil {
-		known.take(entry.via, 0, entry.row.Size)
-		entry.via = nil
+	for step, offset := entry.via, entry.viaOffset; step != nil; {
+		name, onward, sliced := FollowSlices(step.slices, offset)
+		if !sliced {
+			break
+		}
+		known.take(step, 0, entry.row.Size)
+		step, offset = known.unreadPack(name), onward
 	}
+	entry.via = nil
 	return from
 }
 

@@ -27,6 +27,8 @@ type packRow struct {
 	// lastSource is the place of the last of a swap's blocks that was read in it, plus 1.
 	lastSource uint32
 	found      bool
+	// peekedWork is what it took to read the row, if that has yet to be counted.
+	peekedWork int
 	// examined says that a swap has considered it for slices, or that a page of references has it.
 	examined bool
 }
@@ -87,12 +89,30 @@ func (known *Cache) findPack(rows *tables.Reader, name PackName) *packRow {
 
 func (known *Cache) loadPack(rows *tables.Reader, entry *packRow) {
 	if entry.found {
+		rows.Charge(entry.peekedWork)
+		entry.peekedWork = 0
 		return
 	}
 	if row, found := rows.Value(known.packKey(entry.name)); found {
 		entry.found = true
 		entry.parse(rows, entry.name, append(known.memory.room(len(row)), row...))
 	}
+}
+
+// peekAtPack is findPack, but counts as work only once the row is asked for in earnest. Before level 3 no stripe had slices, and
+// nobody looked for them. So entries and pages still end where they did.
+func (known *Cache) peekAtPack(rows *tables.Reader, name PackName) *packRow {
+	entry := known.unreadPack(name)
+	if !entry.found {
+		rows.Uncounted(func() {
+			before := rows.Work()
+			known.loadPack(rows, entry)
+			if entry.found {
+				entry.peekedWork = rows.Work() - before
+			}
+		})
+	}
+	return entry
 }
 
 // namedPack is findPack for one that must have a row.

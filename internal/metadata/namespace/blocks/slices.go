@@ -12,8 +12,11 @@ import (
 )
 
 // Re-coding leaves the rows of blocks alone, since their keys are random and by then cold. The row of the pack of copies says
-// instead which slices of it lie in which stripes, for as long as any block's row leads through them. Only copies are sliced,
-// and only into stripes, so a block is never more than one step away.
+// instead which slices of it lie in which stripes, for as long as any block's row leads through them. A small stripe that is
+// merged into a large one is sliced in the same way. Merged stripes are too large to merge again, so as a rule a block is two steps away at most.
+
+// maxSliceSteps only keeps rows that have gone wrong from leading in a circle. A slice leads to a newer pack, and each merge at least doubles the size.
+const maxSliceSteps = 1000
 
 // slice is a range of a pack that lies in a stripe.
 type slice struct {
@@ -108,7 +111,7 @@ type source struct {
 }
 
 // proveSources goes through the packs that a swap's blocks were read in.
-func (s *Step) proveSources(sources []source) {
+func (s *Step) proveSources(sources []source, merges bool) {
 	for i, each := range sources {
 		from := s.known.unreadPack(each.from)
 		if from.lastSource == 0 {
@@ -126,7 +129,8 @@ func (s *Step) proveSources(sources []source) {
 			}
 			from.examined, s.known.memory.run = true, run
 			s.known.loadPack(s.Rows, from)
-			if from.recodableMs != 0 && s.proveLive(from, run) {
+			sliceable := from.recodableMs != 0 || merges && from.living() && from.data > 1
+			if sliceable && s.proveLive(from, run) {
 				for _, proven := range run {
 					proven.pack = from
 				}

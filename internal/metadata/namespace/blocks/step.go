@@ -5,7 +5,7 @@
 //
 //	gate, receipts, owed   whether a pack may enter: its lease, its stores, and its strength
 //	enter, packs, cache    the rows that it gets, and the counts of references that keep them
-//	swap, slices, survey   how upkeep moves blocks to other packs
+//	swap, slices, survey   how upkeep moves blocks to other packs; merge finds the stripes that are small
 //	previous*              the copy that stays until the new one has been read
 //	layouts, inspect       which packs are in need; repair replaces their shards, and raise finds the weak
 //	garbage                which shards nothing names, and the verdict that lets a store erase one

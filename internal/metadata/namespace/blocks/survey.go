@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/arena"
 	"github.com/tidewater-imaging/varve/internal/base/block"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/protection"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
@@ -31,6 +32,8 @@ type surveyor struct {
 	known  *Cache
 	places []*blockpb.Place
 	bytes  uint64
+	// takesWhole lets the last pack go beyond maxSurveyed.
+	takesWhole bool
 	// arena and known are the query's, and have the places. probe is for the rows of one pack's blocks at a time.
 	arena *arena.Arena
 	probe Cache
@@ -53,6 +56,8 @@ func Survey(rows *tables.Reader, h *pb.Header, q *pb.Survey, known *Cache, memor
 		answer.Recodables = s.recodable(h)
 	case q.GetWeak() != nil:
 		answer.Weak, answer.Error = s.weak(h)
+	case q.GetSmallStripes() != nil && h.Level >= level.Three:
+		answer.SmallStripes = s.smallStripes(h.Settings)
 	case q != nil && q.PreviousCopies != nil:
 		answer.PreviousCopies = s.previousCopies(h.Settings, func(*blockpb.Shard) bool { return true })
 	default:
@@ -111,7 +116,7 @@ func (s *surveyor) add(row *packRow, from uint32, mostBytes uint64) bool {
 		if offset < from || isSliced(row, offset) || !allLive && !s.probe.liesAt(s.rows, b.Sha256, row.name, offset) {
 			continue
 		}
-		if len(s.places) == maxSurveyed || s.Recodable != nil && FillsSwap(len(s.places), s.bytes) || len(s.places) > 0 && s.bytes+uint64(b.Size) > mostBytes {
+		if len(s.places) == maxSurveyed && !s.takesWhole || s.Recodable != nil && FillsSwap(len(s.places), s.bytes) || len(s.places) > 0 && s.bytes+uint64(b.Size) > mostBytes {
 			return false
 		}
 		place := s.arena.Places.New()

@@ -27,7 +27,7 @@ func (s *Step) Swap(swap *pb.Swap) *pb.Result {
 		return refused
 	}
 	result, sources := &pb.Result{}, s.known.sources
-	s.readSources(sources)
+	s.readSources(sources, swap.GetMerges() && s.Header.Level >= level.Three)
 	for _, pack := range swap.GetPacks() {
 		s.enter(pack, func(i int, offset uint32) (moved, recodable bool) {
 			old := s.swapBlock(sources[i], pack, offset, result)
@@ -41,9 +41,9 @@ func (s *Step) Swap(swap *pb.Swap) *pb.Result {
 }
 
 // readSources reads the rows that say whether blocks still lie where they were read: their packs', or failing that their own.
-func (s *Step) readSources(sources []source) {
+func (s *Step) readSources(sources []source, merges bool) {
 	if s.Header.Level >= level.One {
-		s.proveSources(sources)
+		s.proveSources(sources, merges)
 	}
 	for _, each := range sources {
 		if each.pack == nil {
@@ -58,6 +58,10 @@ func (s *Step) swapBlock(from source, pack *blockpb.Pack, offset uint32, result 
 	b := from.block
 	// A row that this entry has read already would not learn of a slice.
 	bySlice := from.pack != nil && pack.Scheme.Data > 1 && s.known.blocks.Find(block.Hash(b.Sha256)) == nil
+	if bySlice && from.pack.data > 1 {
+		// What an old block's row is owed follows from its pack's scheme, so only its own row can take it to another.
+		bySlice = from.pack.data == pack.Scheme.Data && from.pack.parity == pack.Scheme.Parity
+	}
 	if bySlice {
 		old = from.pack
 	} else if row := s.known.Get(s.Rows, b.Sha256); row != nil && !SamePack(row.Pack, pack.Id) && row.Size == b.Size {
