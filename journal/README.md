@@ -63,6 +63,8 @@ This index has the main decisions that stand. The other entries are refinements,
 | Routine checks go by listings, and a crash by a verified point. | [413](413-checks-without-opens.md) |
 | Stores remember and pace the reading for a large move. | [414](414-long-readings.md) |
 | Copysets are dealt once for all maps with the same stores. | [415](415-copysets-are-dealt-once.md) |
+| `ok-to-stop` still sends every name, but screens compact pages. | [416](416-screening-a-stop.md) |
+| Old small stripes merge by slices, in the order of their IDs. | [417](417-merging-small-stripes.md) |
 | Copies are re-coded by the pack, or written as stripes at once. | [152](152-re-coding-by-the-pack.md), [205](205-stripes-at-once.md) |
 | Disks that hang, crawl or fill are gone round. | [12](12-sick-disks.md) |
 
