@@ -1,6 +1,6 @@
 # 417. Old small stripes merge
 
-**Problem.** Re-coding and batches make stripes of 1 MiB at most, and nothing made them larger. At the target's rate that is, by arithmetic, 500,000 more shards on each store every day. A hard disk pays a seek for each whenever it scrubs, rebuilds or audits.
+**Problem.** Re-coding and batches make stripes of 1 MiB at most, uploads of many files 2 MiB, and nothing made them larger. At the target's rate that is, by arithmetic, 500,000 more shards on each store every day. A hard disk pays a seek for each whenever it scrubs, rebuilds or audits.
 
 ## Options
 
@@ -14,7 +14,8 @@
 | | **A node's own memory** | Chosen. It notes the log's index, and after `--merge-after` takes the leases up to that. So a stripe merges when it is one to two hours old, and a restart puts that off by an hour. |
 
 A merged stripe is closed at 16 MiB, or at 8,192 blocks. So files of under 2 KiB make smaller ones: the entry, the list of moves and the pack's contents each have about 50 bytes a block, and those stay near half a megabyte.
-A stripe is small below 2 MiB and 4,096 blocks. A namespace with a smaller `--block-size` or `--max-staged` gets smaller stripes in proportion.
+A stripe is small below half of both. The first bound was 2 MiB, which passed every test and left out just the packs that `put -r` makes. Only a real cluster showed that.
+A namespace with a smaller `--block-size` or `--max-staged` gets smaller stripes in proportion.
 
 The state machine follows any number of slices, and counts a block in each pack on its way. It does not know what is small. `model/previous.pml` has the second step.
 

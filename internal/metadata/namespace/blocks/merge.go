@@ -19,8 +19,6 @@ import (
 const (
 	// A merged stripe is full with so many bytes, or with so many blocks, whose entry applies in some milliseconds.
 	mergedBytes, mergedBlocks = 16 << 20, 8192
-	// smallStripeBytes is above all that re-coding, compaction and batches make.
-	smallStripeBytes = 2 << 20
 	// A page passes over so many rows at most, which takes about a millisecond.
 	smallStripesPageWork = 4096
 )
@@ -42,7 +40,7 @@ func (s *surveyor) smallStripes(settings *varvepb.Settings) *pb.SmallStripesFoun
 		return found
 	}
 	s.takesWhole = true
-	belowBytes := min(smallStripeBytes, fullMergeBytes(settings)/2)
+	belowBytes := fullMergeBytes(settings) / 2
 	packs := s.rows.Scan(from, end)
 	defer packs.Close()
 	var row flatPack
