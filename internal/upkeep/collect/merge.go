@@ -48,7 +48,7 @@ func (m *merging) age(applied uint64, after time.Duration) {
 	m.markIndex, m.markedAt = applied, time.Now()
 }
 
-// merge gives the namespaces turns, and makes one merged stripe at a time. That is as many bytes as the busiest job brings.
+// merge gives the namespaces turns, and makes one merged stripe at a time.
 func (r *rewriter) merge(ctx context.Context) {
 	all, poll := map[uint64]*merging{}, min(r.MergeAfter/4, longestMergePoll)
 	for busy := false; ctx.Err() == nil && (busy || pause(ctx, pulse.Next(max(poll, pollInterval)))); {
