@@ -185,7 +185,7 @@ func (x Inspect_Settled) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Inspect_Settled.Descriptor instead.
 func (Inspect_Settled) EnumDescriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{57, 0}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{59, 0}
 }
 
 // Entry is a Command as its leader stamped it.
@@ -1722,7 +1722,9 @@ type Swap struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Packs []*blockpb.Pack        `protobuf:"bytes,1,rep,name=packs,proto3" json:"packs,omitempty"`
 	// Where each block of those packs was read, in their order.
-	From          []*blockpb.PackId `protobuf:"bytes,2,rep,name=from,proto3" json:"from,omitempty"`
+	From []*blockpb.PackId `protobuf:"bytes,2,rep,name=from,proto3" json:"from,omitempty"`
+	// From level 3: blocks that leave a stripe for one of the same scheme may go by slices, as those that are re-coded do.
+	Merges        bool `protobuf:"varint,245,opt,name=merges,proto3" json:"merges,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1769,6 +1771,13 @@ func (x *Swap) GetFrom() []*blockpb.PackId {
 		return x.From
 	}
 	return nil
+}
+
+func (x *Swap) GetMerges() bool {
+	if x != nil {
+		return x.Merges
+	}
+	return false
 }
 
 // Repair puts new shards in the places of old ones (rule 6). Each replacement passes the gate, or fails, by itself.
@@ -4013,7 +4022,9 @@ type ListHeld struct {
 	// Unless it is 0, the answer has instead those that the replica's log names after this index, committed or not.
 	LoggedAfter uint64 `protobuf:"varint,130,opt,name=logged_after,json=loggedAfter,proto3" json:"logged_after,omitempty"`
 	// Those on these nodes are listed too, unless `logged_after` is set.
-	MoreNodes     []uint32 `protobuf:"varint,175,rep,packed,name=more_nodes,json=moreNodes,proto3" json:"more_nodes,omitempty"`
+	MoreNodes []uint32 `protobuf:"varint,175,rep,packed,name=more_nodes,json=moreNodes,proto3" json:"more_nodes,omitempty"`
+	// From level 3: the answer may have `compact` in place of `packs`, and then has longer pages. All pages of a list must say the same.
+	Compact       bool `protobuf:"varint,245,opt,name=compact,proto3" json:"compact,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4083,6 +4094,13 @@ func (x *ListHeld) GetMoreNodes() []uint32 {
 	return nil
 }
 
+func (x *ListHeld) GetCompact() bool {
+	if x != nil {
+		return x.Compact
+	}
+	return false
+}
+
 type Held struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// These are without their blocks.
@@ -4092,8 +4110,10 @@ type Held struct {
 	Applied uint64 `protobuf:"varint,3,opt,name=applied,proto3" json:"applied,omitempty"`
 	// The previous copies that have such a shard. They follow the last pack, so none that becomes one is missed.
 	PreviousCopies *PreviousCopies `protobuf:"bytes,175,opt,name=previous_copies,json=previousCopies,proto3" json:"previous_copies,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Packs as blocks.ParseCompact reads them.
+	Compact       []byte `protobuf:"bytes,245,opt,name=compact,proto3" json:"compact,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Held) Reset() {
@@ -4150,6 +4170,13 @@ func (x *Held) GetApplied() uint64 {
 func (x *Held) GetPreviousCopies() *PreviousCopies {
 	if x != nil {
 		return x.PreviousCopies
+	}
+	return nil
+}
+
+func (x *Held) GetCompact() []byte {
+	if x != nil {
+		return x.Compact
 	}
 	return nil
 }
@@ -5050,7 +5077,9 @@ type Survey struct {
 	// Finds instead, from this key on, the previous copies.
 	PreviousCopies []byte `protobuf:"bytes,145,opt,name=previous_copies,json=previousCopies,proto3,oneof" json:"previous_copies,omitempty"`
 	// Where it will do, name only the packs that an entry has moved blocks to, and not those blocks.
-	Brief         bool `protobuf:"varint,60,opt,name=brief,proto3" json:"brief,omitempty"`
+	Brief bool `protobuf:"varint,60,opt,name=brief,proto3" json:"brief,omitempty"`
+	// From level 3: finds instead the blocks of small stripes, which are to be merged.
+	SmallStripes  *SmallStripes `protobuf:"bytes,245,opt,name=small_stripes,json=smallStripes,proto3" json:"small_stripes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5141,6 +5170,120 @@ func (x *Survey) GetBrief() bool {
 	return false
 }
 
+func (x *Survey) GetSmallStripes() *SmallStripes {
+	if x != nil {
+		return x.SmallStripes
+	}
+	return nil
+}
+
+// SmallStripes are those of the namespace's present scheme that were written under some leases. They come whole, in the order of their IDs.
+type SmallStripes struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          *blockpb.PackId        `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
+	BeforeLease   uint64                 `protobuf:"varint,2,opt,name=before_lease,json=beforeLease,proto3" json:"before_lease,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SmallStripes) Reset() {
+	*x = SmallStripes{}
+	mi := &file_namespacepb_commands_proto_msgTypes[52]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SmallStripes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SmallStripes) ProtoMessage() {}
+
+func (x *SmallStripes) ProtoReflect() protoreflect.Message {
+	mi := &file_namespacepb_commands_proto_msgTypes[52]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SmallStripes.ProtoReflect.Descriptor instead.
+func (*SmallStripes) Descriptor() ([]byte, []int) {
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{52}
+}
+
+func (x *SmallStripes) GetFrom() *blockpb.PackId {
+	if x != nil {
+		return x.From
+	}
+	return nil
+}
+
+func (x *SmallStripes) GetBeforeLease() uint64 {
+	if x != nil {
+		return x.BeforeLease
+	}
+	return 0
+}
+
+// SmallStripesFound goes with their places.
+type SmallStripesFound struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Where to go on. Absent at the end.
+	Next          *blockpb.PackId   `protobuf:"bytes,1,opt,name=next,proto3" json:"next,omitempty"`
+	Settings      *varvepb.Settings `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SmallStripesFound) Reset() {
+	*x = SmallStripesFound{}
+	mi := &file_namespacepb_commands_proto_msgTypes[53]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SmallStripesFound) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SmallStripesFound) ProtoMessage() {}
+
+func (x *SmallStripesFound) ProtoReflect() protoreflect.Message {
+	mi := &file_namespacepb_commands_proto_msgTypes[53]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SmallStripesFound.ProtoReflect.Descriptor instead.
+func (*SmallStripesFound) Descriptor() ([]byte, []int) {
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{53}
+}
+
+func (x *SmallStripesFound) GetNext() *blockpb.PackId {
+	if x != nil {
+		return x.Next
+	}
+	return nil
+}
+
+func (x *SmallStripesFound) GetSettings() *varvepb.Settings {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
 // PreviousCopies is a page of them.
 type PreviousCopies struct {
 	state      protoimpl.MessageState  `protogen:"open.v1"`
@@ -5155,7 +5298,7 @@ type PreviousCopies struct {
 
 func (x *PreviousCopies) Reset() {
 	*x = PreviousCopies{}
-	mi := &file_namespacepb_commands_proto_msgTypes[52]
+	mi := &file_namespacepb_commands_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5167,7 +5310,7 @@ func (x *PreviousCopies) String() string {
 func (*PreviousCopies) ProtoMessage() {}
 
 func (x *PreviousCopies) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[52]
+	mi := &file_namespacepb_commands_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5180,7 +5323,7 @@ func (x *PreviousCopies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreviousCopies.ProtoReflect.Descriptor instead.
 func (*PreviousCopies) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{52}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *PreviousCopies) GetFound() []*PreviousCopies_Found {
@@ -5221,7 +5364,7 @@ type PackOffset struct {
 
 func (x *PackOffset) Reset() {
 	*x = PackOffset{}
-	mi := &file_namespacepb_commands_proto_msgTypes[53]
+	mi := &file_namespacepb_commands_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5233,7 +5376,7 @@ func (x *PackOffset) String() string {
 func (*PackOffset) ProtoMessage() {}
 
 func (x *PackOffset) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[53]
+	mi := &file_namespacepb_commands_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5246,7 +5389,7 @@ func (x *PackOffset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PackOffset.ProtoReflect.Descriptor instead.
 func (*PackOffset) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{53}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *PackOffset) GetPack() *blockpb.PackId {
@@ -5281,7 +5424,7 @@ type Weak struct {
 
 func (x *Weak) Reset() {
 	*x = Weak{}
-	mi := &file_namespacepb_commands_proto_msgTypes[54]
+	mi := &file_namespacepb_commands_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5293,7 +5436,7 @@ func (x *Weak) String() string {
 func (*Weak) ProtoMessage() {}
 
 func (x *Weak) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[54]
+	mi := &file_namespacepb_commands_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5306,7 +5449,7 @@ func (x *Weak) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Weak.ProtoReflect.Descriptor instead.
 func (*Weak) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{54}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Weak) GetSchemes() []*varvepb.Scheme {
@@ -5370,7 +5513,7 @@ type Recodable struct {
 
 func (x *Recodable) Reset() {
 	*x = Recodable{}
-	mi := &file_namespacepb_commands_proto_msgTypes[55]
+	mi := &file_namespacepb_commands_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5382,7 +5525,7 @@ func (x *Recodable) String() string {
 func (*Recodable) ProtoMessage() {}
 
 func (x *Recodable) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[55]
+	mi := &file_namespacepb_commands_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5395,7 +5538,7 @@ func (x *Recodable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recodable.ProtoReflect.Descriptor instead.
 func (*Recodable) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{55}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Recodable) GetFromMs() uint64 {
@@ -5461,7 +5604,7 @@ type Recodables struct {
 
 func (x *Recodables) Reset() {
 	*x = Recodables{}
-	mi := &file_namespacepb_commands_proto_msgTypes[56]
+	mi := &file_namespacepb_commands_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5473,7 +5616,7 @@ func (x *Recodables) String() string {
 func (*Recodables) ProtoMessage() {}
 
 func (x *Recodables) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[56]
+	mi := &file_namespacepb_commands_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5486,7 +5629,7 @@ func (x *Recodables) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recodables.ProtoReflect.Descriptor instead.
 func (*Recodables) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{56}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Recodables) GetEnteredMs() []uint64 {
@@ -5529,7 +5672,7 @@ type Inspect struct {
 
 func (x *Inspect) Reset() {
 	*x = Inspect{}
-	mi := &file_namespacepb_commands_proto_msgTypes[57]
+	mi := &file_namespacepb_commands_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5541,7 +5684,7 @@ func (x *Inspect) String() string {
 func (*Inspect) ProtoMessage() {}
 
 func (x *Inspect) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[57]
+	mi := &file_namespacepb_commands_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5554,7 +5697,7 @@ func (x *Inspect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inspect.ProtoReflect.Descriptor instead.
 func (*Inspect) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{57}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Inspect) GetFrom() []byte {
@@ -5615,7 +5758,7 @@ type Inspection struct {
 
 func (x *Inspection) Reset() {
 	*x = Inspection{}
-	mi := &file_namespacepb_commands_proto_msgTypes[58]
+	mi := &file_namespacepb_commands_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5627,7 +5770,7 @@ func (x *Inspection) String() string {
 func (*Inspection) ProtoMessage() {}
 
 func (x *Inspection) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[58]
+	mi := &file_namespacepb_commands_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5640,7 +5783,7 @@ func (x *Inspection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inspection.ProtoReflect.Descriptor instead.
 func (*Inspection) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{58}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Inspection) GetNeeds() []*Need {
@@ -5701,7 +5844,7 @@ type Need struct {
 
 func (x *Need) Reset() {
 	*x = Need{}
-	mi := &file_namespacepb_commands_proto_msgTypes[59]
+	mi := &file_namespacepb_commands_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5713,7 +5856,7 @@ func (x *Need) String() string {
 func (*Need) ProtoMessage() {}
 
 func (x *Need) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[59]
+	mi := &file_namespacepb_commands_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5726,7 +5869,7 @@ func (x *Need) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Need.ProtoReflect.Descriptor instead.
 func (*Need) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{59}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Need) GetPack() *blockpb.Pack {
@@ -5792,7 +5935,7 @@ type TakeInventory struct {
 
 func (x *TakeInventory) Reset() {
 	*x = TakeInventory{}
-	mi := &file_namespacepb_commands_proto_msgTypes[60]
+	mi := &file_namespacepb_commands_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5804,7 +5947,7 @@ func (x *TakeInventory) String() string {
 func (*TakeInventory) ProtoMessage() {}
 
 func (x *TakeInventory) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[60]
+	mi := &file_namespacepb_commands_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5817,7 +5960,7 @@ func (x *TakeInventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeInventory.ProtoReflect.Descriptor instead.
 func (*TakeInventory) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{60}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *TakeInventory) GetFrom() []byte {
@@ -5856,7 +5999,7 @@ type Inventory struct {
 
 func (x *Inventory) Reset() {
 	*x = Inventory{}
-	mi := &file_namespacepb_commands_proto_msgTypes[61]
+	mi := &file_namespacepb_commands_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5868,7 +6011,7 @@ func (x *Inventory) String() string {
 func (*Inventory) ProtoMessage() {}
 
 func (x *Inventory) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[61]
+	mi := &file_namespacepb_commands_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5881,7 +6024,7 @@ func (x *Inventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inventory.ProtoReflect.Descriptor instead.
 func (*Inventory) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{61}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *Inventory) GetNode() uint32 {
@@ -5930,7 +6073,7 @@ type Inventories struct {
 
 func (x *Inventories) Reset() {
 	*x = Inventories{}
-	mi := &file_namespacepb_commands_proto_msgTypes[62]
+	mi := &file_namespacepb_commands_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5942,7 +6085,7 @@ func (x *Inventories) String() string {
 func (*Inventories) ProtoMessage() {}
 
 func (x *Inventories) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[62]
+	mi := &file_namespacepb_commands_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5955,7 +6098,7 @@ func (x *Inventories) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inventories.ProtoReflect.Descriptor instead.
 func (*Inventories) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{62}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *Inventories) GetStores() []*Inventory {
@@ -5982,7 +6125,7 @@ type Describe struct {
 
 func (x *Describe) Reset() {
 	*x = Describe{}
-	mi := &file_namespacepb_commands_proto_msgTypes[63]
+	mi := &file_namespacepb_commands_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5994,7 +6137,7 @@ func (x *Describe) String() string {
 func (*Describe) ProtoMessage() {}
 
 func (x *Describe) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[63]
+	mi := &file_namespacepb_commands_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6007,7 +6150,7 @@ func (x *Describe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Describe.ProtoReflect.Descriptor instead.
 func (*Describe) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{63}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *Describe) GetOnlySettings() bool {
@@ -6028,7 +6171,7 @@ type ListSnapshots struct {
 
 func (x *ListSnapshots) Reset() {
 	*x = ListSnapshots{}
-	mi := &file_namespacepb_commands_proto_msgTypes[64]
+	mi := &file_namespacepb_commands_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6040,7 +6183,7 @@ func (x *ListSnapshots) String() string {
 func (*ListSnapshots) ProtoMessage() {}
 
 func (x *ListSnapshots) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[64]
+	mi := &file_namespacepb_commands_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6053,7 +6196,7 @@ func (x *ListSnapshots) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshots.ProtoReflect.Descriptor instead.
 func (*ListSnapshots) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{64}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *ListSnapshots) GetFrom() string {
@@ -6092,7 +6235,7 @@ type Census struct {
 
 func (x *Census) Reset() {
 	*x = Census{}
-	mi := &file_namespacepb_commands_proto_msgTypes[65]
+	mi := &file_namespacepb_commands_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6104,7 +6247,7 @@ func (x *Census) String() string {
 func (*Census) ProtoMessage() {}
 
 func (x *Census) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[65]
+	mi := &file_namespacepb_commands_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6117,7 +6260,7 @@ func (x *Census) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Census.ProtoReflect.Descriptor instead.
 func (*Census) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{65}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *Census) GetStores() []*Store {
@@ -6169,14 +6312,15 @@ type Answer struct {
 	// The replica's rows differ from another's, and no majority has said which are right.
 	Disputed bool `protobuf:"varint,198,opt,name=disputed,proto3" json:"disputed,omitempty"`
 	// For a query of one replica: that whose mistakes its rows would share, which is itself unless they are an unconfirmed copy.
-	Origin      uint64                    `protobuf:"fixed64,455,opt,name=origin,proto3" json:"origin,omitempty"`
-	Inspection  *Inspection               `protobuf:"bytes,14,opt,name=inspection,proto3" json:"inspection,omitempty"`
-	Inventories *Inventories              `protobuf:"bytes,15,opt,name=inventories,proto3" json:"inventories,omitempty"`
-	Lost        *varvepb.ListLostResponse `protobuf:"bytes,16,opt,name=lost,proto3" json:"lost,omitempty"`
-	Recodables  *Recodables               `protobuf:"bytes,17,opt,name=recodables,proto3" json:"recodables,omitempty"`
-	Objects     *Listing                  `protobuf:"bytes,30,opt,name=objects,proto3" json:"objects,omitempty"`
-	Weak        *Weak                     `protobuf:"bytes,35,opt,name=weak,proto3" json:"weak,omitempty"`
-	Held        *Held                     `protobuf:"bytes,85,opt,name=held,proto3" json:"held,omitempty"`
+	Origin       uint64                    `protobuf:"fixed64,455,opt,name=origin,proto3" json:"origin,omitempty"`
+	Inspection   *Inspection               `protobuf:"bytes,14,opt,name=inspection,proto3" json:"inspection,omitempty"`
+	Inventories  *Inventories              `protobuf:"bytes,15,opt,name=inventories,proto3" json:"inventories,omitempty"`
+	Lost         *varvepb.ListLostResponse `protobuf:"bytes,16,opt,name=lost,proto3" json:"lost,omitempty"`
+	Recodables   *Recodables               `protobuf:"bytes,17,opt,name=recodables,proto3" json:"recodables,omitempty"`
+	Objects      *Listing                  `protobuf:"bytes,30,opt,name=objects,proto3" json:"objects,omitempty"`
+	Weak         *Weak                     `protobuf:"bytes,35,opt,name=weak,proto3" json:"weak,omitempty"`
+	SmallStripes *SmallStripesFound        `protobuf:"bytes,245,opt,name=small_stripes,json=smallStripes,proto3" json:"small_stripes,omitempty"`
+	Held         *Held                     `protobuf:"bytes,85,opt,name=held,proto3" json:"held,omitempty"`
 	// With a description: the Raft IDs of the group's voters, as the replica that answered has them.
 	Voters     []uint64    `protobuf:"fixed64,44,rep,packed,name=voters,proto3" json:"voters,omitempty"`
 	References *References `protobuf:"bytes,65,opt,name=references,proto3" json:"references,omitempty"`
@@ -6200,7 +6344,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_namespacepb_commands_proto_msgTypes[66]
+	mi := &file_namespacepb_commands_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6212,7 +6356,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[66]
+	mi := &file_namespacepb_commands_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6225,7 +6369,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{66}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *Answer) GetError() *varvepb.Error {
@@ -6403,6 +6547,13 @@ func (x *Answer) GetWeak() *Weak {
 	return nil
 }
 
+func (x *Answer) GetSmallStripes() *SmallStripesFound {
+	if x != nil {
+		return x.SmallStripes
+	}
+	return nil
+}
+
 func (x *Answer) GetHeld() *Held {
 	if x != nil {
 		return x.Held
@@ -6522,7 +6673,7 @@ type Located struct {
 
 func (x *Located) Reset() {
 	*x = Located{}
-	mi := &file_namespacepb_commands_proto_msgTypes[67]
+	mi := &file_namespacepb_commands_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6534,7 +6685,7 @@ func (x *Located) String() string {
 func (*Located) ProtoMessage() {}
 
 func (x *Located) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[67]
+	mi := &file_namespacepb_commands_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6547,7 +6698,7 @@ func (x *Located) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Located.ProtoReflect.Descriptor instead.
 func (*Located) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{67}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *Located) GetFile() *varvepb.File {
@@ -6685,7 +6836,7 @@ type Counted struct {
 
 func (x *Counted) Reset() {
 	*x = Counted{}
-	mi := &file_namespacepb_commands_proto_msgTypes[68]
+	mi := &file_namespacepb_commands_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6697,7 +6848,7 @@ func (x *Counted) String() string {
 func (*Counted) ProtoMessage() {}
 
 func (x *Counted) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[68]
+	mi := &file_namespacepb_commands_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6710,7 +6861,7 @@ func (x *Counted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counted.ProtoReflect.Descriptor instead.
 func (*Counted) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{68}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *Counted) GetDegraded() uint64 {
@@ -6887,7 +7038,7 @@ type FindCall struct {
 
 func (x *FindCall) Reset() {
 	*x = FindCall{}
-	mi := &file_namespacepb_commands_proto_msgTypes[69]
+	mi := &file_namespacepb_commands_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6899,7 +7050,7 @@ func (x *FindCall) String() string {
 func (*FindCall) ProtoMessage() {}
 
 func (x *FindCall) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[69]
+	mi := &file_namespacepb_commands_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6912,7 +7063,7 @@ func (x *FindCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindCall.ProtoReflect.Descriptor instead.
 func (*FindCall) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{69}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *FindCall) GetCall() []byte {
@@ -6946,7 +7097,7 @@ type Review_Guard struct {
 
 func (x *Review_Guard) Reset() {
 	*x = Review_Guard{}
-	mi := &file_namespacepb_commands_proto_msgTypes[70]
+	mi := &file_namespacepb_commands_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6958,7 +7109,7 @@ func (x *Review_Guard) String() string {
 func (*Review_Guard) ProtoMessage() {}
 
 func (x *Review_Guard) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[70]
+	mi := &file_namespacepb_commands_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7001,7 +7152,7 @@ type PreviousCopies_Found struct {
 
 func (x *PreviousCopies_Found) Reset() {
 	*x = PreviousCopies_Found{}
-	mi := &file_namespacepb_commands_proto_msgTypes[71]
+	mi := &file_namespacepb_commands_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7013,7 +7164,7 @@ func (x *PreviousCopies_Found) String() string {
 func (*PreviousCopies_Found) ProtoMessage() {}
 
 func (x *PreviousCopies_Found) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[71]
+	mi := &file_namespacepb_commands_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7026,7 +7177,7 @@ func (x *PreviousCopies_Found) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreviousCopies_Found.ProtoReflect.Descriptor instead.
 func (*PreviousCopies_Found) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{52, 0}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{54, 0}
 }
 
 func (x *PreviousCopies_Found) GetKey() []byte {
@@ -7195,10 +7346,11 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\vtransaction\x18\x01 \x01(\tR\vtransaction\x12\x1b\n" +
 	"\tby_client\x18Z \x01(\bR\bbyClient\x12\x1c\n" +
 	"\tbranch_id\x18\xc9\x04 \x01(\x04R\bbranchId\"\t\n" +
-	"\aAdvance\"X\n" +
+	"\aAdvance\"q\n" +
 	"\x04Swap\x12'\n" +
 	"\x05packs\x18\x01 \x03(\v2\x11.varve.block.PackR\x05packs\x12'\n" +
-	"\x04from\x18\x02 \x03(\v2\x13.varve.block.PackIdR\x04from\"J\n" +
+	"\x04from\x18\x02 \x03(\v2\x13.varve.block.PackIdR\x04from\x12\x17\n" +
+	"\x06merges\x18\xf5\x01 \x01(\bR\x06merges\"J\n" +
 	"\x06Repair\x12@\n" +
 	"\freplacements\x18\x01 \x03(\v2\x1c.varve.namespace.ReplacementR\freplacements\"\xa4\x01\n" +
 	"\vReplacement\x12'\n" +
@@ -7364,19 +7516,21 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\tcontested\x18\x01 \x03(\v2\x13.varve.v1.ContestedR\tcontested\x12+\n" +
 	"\x04next\x18\x02 \x01(\v2\x17.varve.namespace.ReviewR\x04next\"$\n" +
 	"\tCheckDate\x12\x17\n" +
-	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\"\x8d\x01\n" +
+	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\"\xa8\x01\n" +
 	"\bListHeld\x12\x15\n" +
 	"\x05limit\x18\x91\x01 \x01(\rR\x05limit\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\fR\x04from\x12\"\n" +
 	"\flogged_after\x18\x82\x01 \x01(\x04R\vloggedAfter\x12\x1e\n" +
 	"\n" +
-	"more_nodes\x18\xaf\x01 \x03(\rR\tmoreNodes\"\xa8\x01\n" +
+	"more_nodes\x18\xaf\x01 \x03(\rR\tmoreNodes\x12\x19\n" +
+	"\acompact\x18\xf5\x01 \x01(\bR\acompact\"\xc3\x01\n" +
 	"\x04Held\x12'\n" +
 	"\x05packs\x18\x01 \x03(\v2\x11.varve.block.PackR\x05packs\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\fR\x04next\x12\x18\n" +
 	"\aapplied\x18\x03 \x01(\x04R\aapplied\x12I\n" +
-	"\x0fprevious_copies\x18\xaf\x01 \x01(\v2\x1f.varve.namespace.PreviousCopiesR\x0epreviousCopies\"\xfb\x01\n" +
+	"\x0fprevious_copies\x18\xaf\x01 \x01(\v2\x1f.varve.namespace.PreviousCopiesR\x0epreviousCopies\x12\x19\n" +
+	"\acompact\x18\xf5\x01 \x01(\fR\acompact\"\xfb\x01\n" +
 	"\x06Locate\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x16\n" +
@@ -7471,7 +7625,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\v_ended_from\"4\n" +
 	"\x05Judge\x12\x14\n" +
 	"\x05names\x18\x01 \x01(\fR\x05names\x12\x15\n" +
-	"\x05final\x18\x8c\x01 \x01(\bR\x05final\"\xe6\x02\n" +
+	"\x05final\x18\x8c\x01 \x01(\bR\x05final\"\xab\x03\n" +
 	"\x06Survey\x12'\n" +
 	"\x0fdead_sixteenths\x18\x01 \x01(\rR\x0edeadSixteenths\x12\x1d\n" +
 	"\n" +
@@ -7482,8 +7636,15 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x04weak\x18\n" +
 	" \x01(\v2\x1b.varve.namespace.PackOffsetR\x04weak\x12-\n" +
 	"\x0fprevious_copies\x18\x91\x01 \x01(\fH\x00R\x0epreviousCopies\x88\x01\x01\x12\x14\n" +
-	"\x05brief\x18< \x01(\bR\x05briefB\x12\n" +
-	"\x10_previous_copies\"\xab\x02\n" +
+	"\x05brief\x18< \x01(\bR\x05brief\x12C\n" +
+	"\rsmall_stripes\x18\xf5\x01 \x01(\v2\x1d.varve.namespace.SmallStripesR\fsmallStripesB\x12\n" +
+	"\x10_previous_copies\"Z\n" +
+	"\fSmallStripes\x12'\n" +
+	"\x04from\x18\x01 \x01(\v2\x13.varve.block.PackIdR\x04from\x12!\n" +
+	"\fbefore_lease\x18\x02 \x01(\x04R\vbeforeLease\"l\n" +
+	"\x11SmallStripesFound\x12'\n" +
+	"\x04next\x18\x01 \x01(\v2\x13.varve.block.PackIdR\x04next\x12.\n" +
+	"\bsettings\x18\x02 \x01(\v2\x12.varve.v1.SettingsR\bsettings\"\xab\x02\n" +
 	"\x0ePreviousCopies\x12;\n" +
 	"\x05found\x18\x01 \x03(\v2%.varve.namespace.PreviousCopies.FoundR\x05found\x121\n" +
 	"\n" +
@@ -7580,7 +7741,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x06Census\x12.\n" +
 	"\x06stores\x18\x01 \x03(\v2\x16.varve.namespace.StoreR\x06stores\x12\x16\n" +
 	"\x06holder\x18\x03 \x01(\rR\x06holder\x12#\n" +
-	"\rdoubt_crashed\x18\x04 \x01(\bR\fdoubtCrashedJ\x04\b\x02\x10\x03\"\xe7\r\n" +
+	"\rdoubt_crashed\x18\x04 \x01(\bR\fdoubtCrashedJ\x04\b\x02\x10\x03\"\xb1\x0e\n" +
 	"\x06Answer\x12%\n" +
 	"\x05error\x18\x01 \x01(\v2\x0f.varve.v1.ErrorR\x05error\x122\n" +
 	"\alocated\x18\x02 \x01(\v2\x18.varve.namespace.LocatedR\alocated\x120\n" +
@@ -7611,7 +7772,8 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"recodables\x18\x11 \x01(\v2\x1b.varve.namespace.RecodablesR\n" +
 	"recodables\x122\n" +
 	"\aobjects\x18\x1e \x01(\v2\x18.varve.namespace.ListingR\aobjects\x12)\n" +
-	"\x04weak\x18# \x01(\v2\x15.varve.namespace.WeakR\x04weak\x12)\n" +
+	"\x04weak\x18# \x01(\v2\x15.varve.namespace.WeakR\x04weak\x12H\n" +
+	"\rsmall_stripes\x18\xf5\x01 \x01(\v2\".varve.namespace.SmallStripesFoundR\fsmallStripes\x12)\n" +
 	"\x04held\x18U \x01(\v2\x15.varve.namespace.HeldR\x04held\x12\x16\n" +
 	"\x06voters\x18, \x03(\x06R\x06voters\x12;\n" +
 	"\n" +
@@ -7694,7 +7856,7 @@ func file_namespacepb_commands_proto_rawDescGZIP() []byte {
 }
 
 var file_namespacepb_commands_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_namespacepb_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 74)
+var file_namespacepb_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 76)
 var file_namespacepb_commands_proto_goTypes = []any{
 	(Verdict)(0),                             // 0: varve.namespace.Verdict
 	(ListReferences_Of)(0),                   // 1: varve.namespace.ListReferences.Of
@@ -7751,89 +7913,91 @@ var file_namespacepb_commands_proto_goTypes = []any{
 	(*ListTransactions)(nil),                 // 52: varve.namespace.ListTransactions
 	(*Judge)(nil),                            // 53: varve.namespace.Judge
 	(*Survey)(nil),                           // 54: varve.namespace.Survey
-	(*PreviousCopies)(nil),                   // 55: varve.namespace.PreviousCopies
-	(*PackOffset)(nil),                       // 56: varve.namespace.PackOffset
-	(*Weak)(nil),                             // 57: varve.namespace.Weak
-	(*Recodable)(nil),                        // 58: varve.namespace.Recodable
-	(*Recodables)(nil),                       // 59: varve.namespace.Recodables
-	(*Inspect)(nil),                          // 60: varve.namespace.Inspect
-	(*Inspection)(nil),                       // 61: varve.namespace.Inspection
-	(*Need)(nil),                             // 62: varve.namespace.Need
-	(*TakeInventory)(nil),                    // 63: varve.namespace.TakeInventory
-	(*Inventory)(nil),                        // 64: varve.namespace.Inventory
-	(*Inventories)(nil),                      // 65: varve.namespace.Inventories
-	(*Describe)(nil),                         // 66: varve.namespace.Describe
-	(*ListSnapshots)(nil),                    // 67: varve.namespace.ListSnapshots
-	(*Census)(nil),                           // 68: varve.namespace.Census
-	(*Answer)(nil),                           // 69: varve.namespace.Answer
-	(*Located)(nil),                          // 70: varve.namespace.Located
-	(*Counted)(nil),                          // 71: varve.namespace.Counted
-	(*FindCall)(nil),                         // 72: varve.namespace.FindCall
-	(*Review_Guard)(nil),                     // 73: varve.namespace.Review.Guard
-	(*PreviousCopies_Found)(nil),             // 74: varve.namespace.PreviousCopies.Found
-	nil,                                      // 75: varve.namespace.Inspection.CountsEntry
-	nil,                                      // 76: varve.namespace.TakeInventory.CheckedEntry
-	(*varvepb.Settings)(nil),                 // 77: varve.v1.Settings
-	(*varvepb.RequestId)(nil),                // 78: varve.v1.RequestId
-	(*varvepb.Recovery)(nil),                 // 79: varve.v1.Recovery
-	(*Turn)(nil),                             // 80: varve.namespace.Turn
-	(*blockpb.Pack)(nil),                     // 81: varve.block.Pack
-	(*varvepb.CommitOptions)(nil),            // 82: varve.v1.CommitOptions
-	(*varvepb.Error)(nil),                    // 83: varve.v1.Error
-	(*Attempt)(nil),                          // 84: varve.namespace.Attempt
-	(*varvepb.ImportRequest)(nil),            // 85: varve.v1.ImportRequest
-	(Transaction_Kind)(0),                    // 86: varve.namespace.Transaction.Kind
-	(*Upload)(nil),                           // 87: varve.namespace.Upload
-	(*blockpb.PackId)(nil),                   // 88: varve.block.PackId
-	(*blockpb.Shard)(nil),                    // 89: varve.block.Shard
-	(*varvepb.Change)(nil),                   // 90: varve.v1.Change
-	(*blockpb.Block)(nil),                    // 91: varve.block.Block
-	(*Object)(nil),                           // 92: varve.namespace.Object
-	(Reuse)(0),                               // 93: varve.namespace.Reuse
-	(*Store)(nil),                            // 94: varve.namespace.Store
-	(*varvepb.Outcome)(nil),                  // 95: varve.v1.Outcome
-	(*Lease)(nil),                            // 96: varve.namespace.Lease
-	(*Header)(nil),                           // 97: varve.namespace.Header
-	(*varvepb.Scheme)(nil),                   // 98: varve.v1.Scheme
-	(*varvepb.ListLostRequest)(nil),          // 99: varve.v1.ListLostRequest
-	(*ListObjects)(nil),                      // 100: varve.namespace.ListObjects
-	(*ListParts)(nil),                        // 101: varve.namespace.ListParts
-	(*ListUploads)(nil),                      // 102: varve.namespace.ListUploads
-	(*varvepb.FeedRequest)(nil),              // 103: varve.v1.FeedRequest
-	(*varvepb.FeedKeysRequest)(nil),          // 104: varve.v1.FeedKeysRequest
-	(*varvepb.MeasureHistoryRequest)(nil),    // 105: varve.v1.MeasureHistoryRequest
-	(*varvepb.WatchedVersion)(nil),           // 106: varve.v1.WatchedVersion
-	(*StagedCommit)(nil),                     // 107: varve.namespace.StagedCommit
-	(*varvepb.Contested)(nil),                // 108: varve.v1.Contested
-	(Detail)(0),                              // 109: varve.namespace.Detail
-	(*blockpb.Place)(nil),                    // 110: varve.block.Place
-	(*varvepb.ListResponse)(nil),             // 111: varve.v1.ListResponse
-	(*varvepb.Namespace)(nil),                // 112: varve.v1.Namespace
-	(*varvepb.ListSnapshotsResponse)(nil),    // 113: varve.v1.ListSnapshotsResponse
-	(*varvepb.LogResponse)(nil),              // 114: varve.v1.LogResponse
-	(*varvepb.DiffResponse)(nil),             // 115: varve.v1.DiffResponse
-	(*varvepb.ListTransactionsResponse)(nil), // 116: varve.v1.ListTransactionsResponse
-	(*varvepb.ListLostResponse)(nil),         // 117: varve.v1.ListLostResponse
-	(*Listing)(nil),                          // 118: varve.namespace.Listing
-	(*Key)(nil),                              // 119: varve.namespace.Key
-	(*varvepb.FeedResponse)(nil),             // 120: varve.v1.FeedResponse
-	(*varvepb.UsedKeys)(nil),                 // 121: varve.v1.UsedKeys
-	(*varvepb.MeasureHistoryResponse)(nil),   // 122: varve.v1.MeasureHistoryResponse
-	(*varvepb.File)(nil),                     // 123: varve.v1.File
-	(*varvepb.Following)(nil),                // 124: varve.v1.Following
-	(*varvepb.OpenTransactions)(nil),         // 125: varve.v1.OpenTransactions
+	(*SmallStripes)(nil),                     // 55: varve.namespace.SmallStripes
+	(*SmallStripesFound)(nil),                // 56: varve.namespace.SmallStripesFound
+	(*PreviousCopies)(nil),                   // 57: varve.namespace.PreviousCopies
+	(*PackOffset)(nil),                       // 58: varve.namespace.PackOffset
+	(*Weak)(nil),                             // 59: varve.namespace.Weak
+	(*Recodable)(nil),                        // 60: varve.namespace.Recodable
+	(*Recodables)(nil),                       // 61: varve.namespace.Recodables
+	(*Inspect)(nil),                          // 62: varve.namespace.Inspect
+	(*Inspection)(nil),                       // 63: varve.namespace.Inspection
+	(*Need)(nil),                             // 64: varve.namespace.Need
+	(*TakeInventory)(nil),                    // 65: varve.namespace.TakeInventory
+	(*Inventory)(nil),                        // 66: varve.namespace.Inventory
+	(*Inventories)(nil),                      // 67: varve.namespace.Inventories
+	(*Describe)(nil),                         // 68: varve.namespace.Describe
+	(*ListSnapshots)(nil),                    // 69: varve.namespace.ListSnapshots
+	(*Census)(nil),                           // 70: varve.namespace.Census
+	(*Answer)(nil),                           // 71: varve.namespace.Answer
+	(*Located)(nil),                          // 72: varve.namespace.Located
+	(*Counted)(nil),                          // 73: varve.namespace.Counted
+	(*FindCall)(nil),                         // 74: varve.namespace.FindCall
+	(*Review_Guard)(nil),                     // 75: varve.namespace.Review.Guard
+	(*PreviousCopies_Found)(nil),             // 76: varve.namespace.PreviousCopies.Found
+	nil,                                      // 77: varve.namespace.Inspection.CountsEntry
+	nil,                                      // 78: varve.namespace.TakeInventory.CheckedEntry
+	(*varvepb.Settings)(nil),                 // 79: varve.v1.Settings
+	(*varvepb.RequestId)(nil),                // 80: varve.v1.RequestId
+	(*varvepb.Recovery)(nil),                 // 81: varve.v1.Recovery
+	(*Turn)(nil),                             // 82: varve.namespace.Turn
+	(*blockpb.Pack)(nil),                     // 83: varve.block.Pack
+	(*varvepb.CommitOptions)(nil),            // 84: varve.v1.CommitOptions
+	(*varvepb.Error)(nil),                    // 85: varve.v1.Error
+	(*Attempt)(nil),                          // 86: varve.namespace.Attempt
+	(*varvepb.ImportRequest)(nil),            // 87: varve.v1.ImportRequest
+	(Transaction_Kind)(0),                    // 88: varve.namespace.Transaction.Kind
+	(*Upload)(nil),                           // 89: varve.namespace.Upload
+	(*blockpb.PackId)(nil),                   // 90: varve.block.PackId
+	(*blockpb.Shard)(nil),                    // 91: varve.block.Shard
+	(*varvepb.Change)(nil),                   // 92: varve.v1.Change
+	(*blockpb.Block)(nil),                    // 93: varve.block.Block
+	(*Object)(nil),                           // 94: varve.namespace.Object
+	(Reuse)(0),                               // 95: varve.namespace.Reuse
+	(*Store)(nil),                            // 96: varve.namespace.Store
+	(*varvepb.Outcome)(nil),                  // 97: varve.v1.Outcome
+	(*Lease)(nil),                            // 98: varve.namespace.Lease
+	(*Header)(nil),                           // 99: varve.namespace.Header
+	(*varvepb.Scheme)(nil),                   // 100: varve.v1.Scheme
+	(*varvepb.ListLostRequest)(nil),          // 101: varve.v1.ListLostRequest
+	(*ListObjects)(nil),                      // 102: varve.namespace.ListObjects
+	(*ListParts)(nil),                        // 103: varve.namespace.ListParts
+	(*ListUploads)(nil),                      // 104: varve.namespace.ListUploads
+	(*varvepb.FeedRequest)(nil),              // 105: varve.v1.FeedRequest
+	(*varvepb.FeedKeysRequest)(nil),          // 106: varve.v1.FeedKeysRequest
+	(*varvepb.MeasureHistoryRequest)(nil),    // 107: varve.v1.MeasureHistoryRequest
+	(*varvepb.WatchedVersion)(nil),           // 108: varve.v1.WatchedVersion
+	(*StagedCommit)(nil),                     // 109: varve.namespace.StagedCommit
+	(*varvepb.Contested)(nil),                // 110: varve.v1.Contested
+	(Detail)(0),                              // 111: varve.namespace.Detail
+	(*blockpb.Place)(nil),                    // 112: varve.block.Place
+	(*varvepb.ListResponse)(nil),             // 113: varve.v1.ListResponse
+	(*varvepb.Namespace)(nil),                // 114: varve.v1.Namespace
+	(*varvepb.ListSnapshotsResponse)(nil),    // 115: varve.v1.ListSnapshotsResponse
+	(*varvepb.LogResponse)(nil),              // 116: varve.v1.LogResponse
+	(*varvepb.DiffResponse)(nil),             // 117: varve.v1.DiffResponse
+	(*varvepb.ListTransactionsResponse)(nil), // 118: varve.v1.ListTransactionsResponse
+	(*varvepb.ListLostResponse)(nil),         // 119: varve.v1.ListLostResponse
+	(*Listing)(nil),                          // 120: varve.namespace.Listing
+	(*Key)(nil),                              // 121: varve.namespace.Key
+	(*varvepb.FeedResponse)(nil),             // 122: varve.v1.FeedResponse
+	(*varvepb.UsedKeys)(nil),                 // 123: varve.v1.UsedKeys
+	(*varvepb.MeasureHistoryResponse)(nil),   // 124: varve.v1.MeasureHistoryResponse
+	(*varvepb.File)(nil),                     // 125: varve.v1.File
+	(*varvepb.Following)(nil),                // 126: varve.v1.Following
+	(*varvepb.OpenTransactions)(nil),         // 127: varve.v1.OpenTransactions
 }
 var file_namespacepb_commands_proto_depIdxs = []int32{
-	77,  // 0: varve.namespace.Entry.first_settings:type_name -> varve.v1.Settings
-	78,  // 1: varve.namespace.Command.request:type_name -> varve.v1.RequestId
+	79,  // 0: varve.namespace.Entry.first_settings:type_name -> varve.v1.Settings
+	80,  // 1: varve.namespace.Command.request:type_name -> varve.v1.RequestId
 	28,  // 2: varve.namespace.Command.also_reserve:type_name -> varve.namespace.Reserve
 	29,  // 3: varve.namespace.Command.also_end:type_name -> varve.namespace.EndLease
-	77,  // 4: varve.namespace.Command.if_retention:type_name -> varve.v1.Settings
+	79,  // 4: varve.namespace.Command.if_retention:type_name -> varve.v1.Settings
 	5,   // 5: varve.namespace.Command.commit:type_name -> varve.namespace.Commit
 	23,  // 6: varve.namespace.Command.settle:type_name -> varve.namespace.Settle
 	26,  // 7: varve.namespace.Command.create_snapshot:type_name -> varve.namespace.CreateSnapshot
 	27,  // 8: varve.namespace.Command.delete_snapshot:type_name -> varve.namespace.DeleteSnapshot
-	77,  // 9: varve.namespace.Command.configure:type_name -> varve.v1.Settings
+	79,  // 9: varve.namespace.Command.configure:type_name -> varve.v1.Settings
 	9,   // 10: varve.namespace.Command.commit_transaction:type_name -> varve.namespace.CommitTransaction
 	7,   // 11: varve.namespace.Command.import:type_name -> varve.namespace.Import
 	8,   // 12: varve.namespace.Command.begin:type_name -> varve.namespace.Begin
@@ -7853,162 +8017,167 @@ var file_namespacepb_commands_proto_depIdxs = []int32{
 	20,  // 26: varve.namespace.Command.release_copies:type_name -> varve.namespace.ReleaseCopies
 	10,  // 27: varve.namespace.Command.verification:type_name -> varve.namespace.Verification
 	24,  // 28: varve.namespace.Command.note_backup:type_name -> varve.namespace.NoteBackup
-	79,  // 29: varve.namespace.Command.begin_era:type_name -> varve.v1.Recovery
-	80,  // 30: varve.namespace.Command.fence:type_name -> varve.namespace.Turn
+	81,  // 29: varve.namespace.Command.begin_era:type_name -> varve.v1.Recovery
+	82,  // 30: varve.namespace.Command.fence:type_name -> varve.namespace.Turn
 	6,   // 31: varve.namespace.Command.batch:type_name -> varve.namespace.Batch
 	22,  // 32: varve.namespace.Commit.changes:type_name -> varve.namespace.Change
-	81,  // 33: varve.namespace.Commit.packs:type_name -> varve.block.Pack
-	82,  // 34: varve.namespace.Commit.options:type_name -> varve.v1.CommitOptions
-	83,  // 35: varve.namespace.Commit.unconfirmed:type_name -> varve.v1.Error
-	84,  // 36: varve.namespace.Commit.attempt:type_name -> varve.namespace.Attempt
-	81,  // 37: varve.namespace.Batch.packs:type_name -> varve.block.Pack
+	83,  // 33: varve.namespace.Commit.packs:type_name -> varve.block.Pack
+	84,  // 34: varve.namespace.Commit.options:type_name -> varve.v1.CommitOptions
+	85,  // 35: varve.namespace.Commit.unconfirmed:type_name -> varve.v1.Error
+	86,  // 36: varve.namespace.Commit.attempt:type_name -> varve.namespace.Attempt
+	83,  // 37: varve.namespace.Batch.packs:type_name -> varve.block.Pack
 	4,   // 38: varve.namespace.Batch.commands:type_name -> varve.namespace.Command
-	85,  // 39: varve.namespace.Import.request:type_name -> varve.v1.ImportRequest
-	83,  // 40: varve.namespace.Import.unconfirmed:type_name -> varve.v1.Error
-	86,  // 41: varve.namespace.Begin.kind:type_name -> varve.namespace.Transaction.Kind
-	87,  // 42: varve.namespace.Begin.upload:type_name -> varve.namespace.Upload
-	80,  // 43: varve.namespace.Begin.turn:type_name -> varve.namespace.Turn
-	82,  // 44: varve.namespace.CommitTransaction.options:type_name -> varve.v1.CommitOptions
-	83,  // 45: varve.namespace.CommitTransaction.unconfirmed:type_name -> varve.v1.Error
-	83,  // 46: varve.namespace.Verification.unconfirmed:type_name -> varve.v1.Error
-	81,  // 47: varve.namespace.Swap.packs:type_name -> varve.block.Pack
-	88,  // 48: varve.namespace.Swap.from:type_name -> varve.block.PackId
+	87,  // 39: varve.namespace.Import.request:type_name -> varve.v1.ImportRequest
+	85,  // 40: varve.namespace.Import.unconfirmed:type_name -> varve.v1.Error
+	88,  // 41: varve.namespace.Begin.kind:type_name -> varve.namespace.Transaction.Kind
+	89,  // 42: varve.namespace.Begin.upload:type_name -> varve.namespace.Upload
+	82,  // 43: varve.namespace.Begin.turn:type_name -> varve.namespace.Turn
+	84,  // 44: varve.namespace.CommitTransaction.options:type_name -> varve.v1.CommitOptions
+	85,  // 45: varve.namespace.CommitTransaction.unconfirmed:type_name -> varve.v1.Error
+	85,  // 46: varve.namespace.Verification.unconfirmed:type_name -> varve.v1.Error
+	83,  // 47: varve.namespace.Swap.packs:type_name -> varve.block.Pack
+	90,  // 48: varve.namespace.Swap.from:type_name -> varve.block.PackId
 	16,  // 49: varve.namespace.Repair.replacements:type_name -> varve.namespace.Replacement
-	88,  // 50: varve.namespace.Replacement.pack:type_name -> varve.block.PackId
-	89,  // 51: varve.namespace.Replacement.old:type_name -> varve.block.Shard
-	89,  // 52: varve.namespace.Replacement.new:type_name -> varve.block.Shard
-	64,  // 53: varve.namespace.Checked.stores:type_name -> varve.namespace.Inventory
-	90,  // 54: varve.namespace.Change.change:type_name -> varve.v1.Change
-	91,  // 55: varve.namespace.Change.blocks:type_name -> varve.block.Block
-	92,  // 56: varve.namespace.Change.object:type_name -> varve.namespace.Object
-	93,  // 57: varve.namespace.Change.reuse:type_name -> varve.namespace.Reuse
-	94,  // 58: varve.namespace.TellStores.stores:type_name -> varve.namespace.Store
-	80,  // 59: varve.namespace.Seal.turn:type_name -> varve.namespace.Turn
-	83,  // 60: varve.namespace.Result.error:type_name -> varve.v1.Error
-	95,  // 61: varve.namespace.Result.outcome:type_name -> varve.v1.Outcome
+	90,  // 50: varve.namespace.Replacement.pack:type_name -> varve.block.PackId
+	91,  // 51: varve.namespace.Replacement.old:type_name -> varve.block.Shard
+	91,  // 52: varve.namespace.Replacement.new:type_name -> varve.block.Shard
+	66,  // 53: varve.namespace.Checked.stores:type_name -> varve.namespace.Inventory
+	92,  // 54: varve.namespace.Change.change:type_name -> varve.v1.Change
+	93,  // 55: varve.namespace.Change.blocks:type_name -> varve.block.Block
+	94,  // 56: varve.namespace.Change.object:type_name -> varve.namespace.Object
+	95,  // 57: varve.namespace.Change.reuse:type_name -> varve.namespace.Reuse
+	96,  // 58: varve.namespace.TellStores.stores:type_name -> varve.namespace.Store
+	82,  // 59: varve.namespace.Seal.turn:type_name -> varve.namespace.Turn
+	85,  // 60: varve.namespace.Result.error:type_name -> varve.v1.Error
+	97,  // 61: varve.namespace.Result.outcome:type_name -> varve.v1.Outcome
 	34,  // 62: varve.namespace.Result.refusals:type_name -> varve.namespace.Refusal
 	33,  // 63: varve.namespace.Result.sources:type_name -> varve.namespace.SourceRanges
 	32,  // 64: varve.namespace.Result.reserved:type_name -> varve.namespace.Result
-	96,  // 65: varve.namespace.Result.lease:type_name -> varve.namespace.Lease
-	97,  // 66: varve.namespace.Result.header:type_name -> varve.namespace.Header
+	98,  // 65: varve.namespace.Result.lease:type_name -> varve.namespace.Lease
+	99,  // 66: varve.namespace.Result.header:type_name -> varve.namespace.Header
 	32,  // 67: varve.namespace.Result.results:type_name -> varve.namespace.Result
 	25,  // 68: varve.namespace.Result.awaited:type_name -> varve.namespace.Awaited
-	81,  // 69: varve.namespace.SourceRanges.packs:type_name -> varve.block.Pack
-	98,  // 70: varve.namespace.Refusal.scheme:type_name -> varve.v1.Scheme
+	83,  // 69: varve.namespace.SourceRanges.packs:type_name -> varve.block.Pack
+	100, // 70: varve.namespace.Refusal.scheme:type_name -> varve.v1.Scheme
 	44,  // 71: varve.namespace.Query.locate:type_name -> varve.namespace.Locate
 	46,  // 72: varve.namespace.Query.list:type_name -> varve.namespace.List
-	66,  // 73: varve.namespace.Query.describe:type_name -> varve.namespace.Describe
-	67,  // 74: varve.namespace.Query.list_snapshots:type_name -> varve.namespace.ListSnapshots
-	68,  // 75: varve.namespace.Query.census:type_name -> varve.namespace.Census
+	68,  // 73: varve.namespace.Query.describe:type_name -> varve.namespace.Describe
+	69,  // 74: varve.namespace.Query.list_snapshots:type_name -> varve.namespace.ListSnapshots
+	70,  // 75: varve.namespace.Query.census:type_name -> varve.namespace.Census
 	47,  // 76: varve.namespace.Query.log:type_name -> varve.namespace.Log
 	48,  // 77: varve.namespace.Query.diff:type_name -> varve.namespace.Diff
 	49,  // 78: varve.namespace.Query.find:type_name -> varve.namespace.Find
 	52,  // 79: varve.namespace.Query.list_transactions:type_name -> varve.namespace.ListTransactions
 	53,  // 80: varve.namespace.Query.judge:type_name -> varve.namespace.Judge
 	54,  // 81: varve.namespace.Query.survey:type_name -> varve.namespace.Survey
-	60,  // 82: varve.namespace.Query.inspect:type_name -> varve.namespace.Inspect
-	63,  // 83: varve.namespace.Query.take_inventory:type_name -> varve.namespace.TakeInventory
-	99,  // 84: varve.namespace.Query.list_lost:type_name -> varve.v1.ListLostRequest
-	100, // 85: varve.namespace.Query.list_objects:type_name -> varve.namespace.ListObjects
-	101, // 86: varve.namespace.Query.list_parts:type_name -> varve.namespace.ListParts
-	102, // 87: varve.namespace.Query.list_uploads:type_name -> varve.namespace.ListUploads
+	62,  // 82: varve.namespace.Query.inspect:type_name -> varve.namespace.Inspect
+	65,  // 83: varve.namespace.Query.take_inventory:type_name -> varve.namespace.TakeInventory
+	101, // 84: varve.namespace.Query.list_lost:type_name -> varve.v1.ListLostRequest
+	102, // 85: varve.namespace.Query.list_objects:type_name -> varve.namespace.ListObjects
+	103, // 86: varve.namespace.Query.list_parts:type_name -> varve.namespace.ListParts
+	104, // 87: varve.namespace.Query.list_uploads:type_name -> varve.namespace.ListUploads
 	42,  // 88: varve.namespace.Query.list_held:type_name -> varve.namespace.ListHeld
 	50,  // 89: varve.namespace.Query.list_references:type_name -> varve.namespace.ListReferences
-	72,  // 90: varve.namespace.Query.find_call:type_name -> varve.namespace.FindCall
+	74,  // 90: varve.namespace.Query.find_call:type_name -> varve.namespace.FindCall
 	41,  // 91: varve.namespace.Query.check_date:type_name -> varve.namespace.CheckDate
 	45,  // 92: varve.namespace.Query.locate_many:type_name -> varve.namespace.LocateMany
-	103, // 93: varve.namespace.Query.feed:type_name -> varve.v1.FeedRequest
-	104, // 94: varve.namespace.Query.feed_keys:type_name -> varve.v1.FeedKeysRequest
+	105, // 93: varve.namespace.Query.feed:type_name -> varve.v1.FeedRequest
+	106, // 94: varve.namespace.Query.feed_keys:type_name -> varve.v1.FeedKeysRequest
 	39,  // 95: varve.namespace.Query.review:type_name -> varve.namespace.Review
-	105, // 96: varve.namespace.Query.measure_history:type_name -> varve.v1.MeasureHistoryRequest
+	107, // 96: varve.namespace.Query.measure_history:type_name -> varve.v1.MeasureHistoryRequest
 	36,  // 97: varve.namespace.Query.news:type_name -> varve.namespace.AskNews
 	38,  // 98: varve.namespace.News.versions:type_name -> varve.namespace.NewVersion
-	106, // 99: varve.namespace.NewVersion.watched:type_name -> varve.v1.WatchedVersion
-	107, // 100: varve.namespace.Review.check:type_name -> varve.namespace.StagedCommit
-	73,  // 101: varve.namespace.Review.guards:type_name -> varve.namespace.Review.Guard
-	108, // 102: varve.namespace.Reviewed.contested:type_name -> varve.v1.Contested
+	108, // 99: varve.namespace.NewVersion.watched:type_name -> varve.v1.WatchedVersion
+	109, // 100: varve.namespace.Review.check:type_name -> varve.namespace.StagedCommit
+	75,  // 101: varve.namespace.Review.guards:type_name -> varve.namespace.Review.Guard
+	110, // 102: varve.namespace.Reviewed.contested:type_name -> varve.v1.Contested
 	39,  // 103: varve.namespace.Reviewed.next:type_name -> varve.namespace.Review
-	81,  // 104: varve.namespace.Held.packs:type_name -> varve.block.Pack
-	55,  // 105: varve.namespace.Held.previous_copies:type_name -> varve.namespace.PreviousCopies
-	109, // 106: varve.namespace.Locate.detail:type_name -> varve.namespace.Detail
+	83,  // 104: varve.namespace.Held.packs:type_name -> varve.block.Pack
+	57,  // 105: varve.namespace.Held.previous_copies:type_name -> varve.namespace.PreviousCopies
+	111, // 106: varve.namespace.Locate.detail:type_name -> varve.namespace.Detail
 	44,  // 107: varve.namespace.LocateMany.files:type_name -> varve.namespace.Locate
-	91,  // 108: varve.namespace.Find.blocks:type_name -> varve.block.Block
+	93,  // 108: varve.namespace.Find.blocks:type_name -> varve.block.Block
 	1,   // 109: varve.namespace.ListReferences.of:type_name -> varve.namespace.ListReferences.Of
 	22,  // 110: varve.namespace.ListReferences.changes:type_name -> varve.namespace.Change
-	78,  // 111: varve.namespace.ListReferences.request:type_name -> varve.v1.RequestId
-	88,  // 112: varve.namespace.ListReferences.from_pack:type_name -> varve.block.PackId
-	88,  // 113: varve.namespace.ListReferences.previous_copies_of:type_name -> varve.block.PackId
-	81,  // 114: varve.namespace.References.packs:type_name -> varve.block.Pack
+	80,  // 111: varve.namespace.ListReferences.request:type_name -> varve.v1.RequestId
+	90,  // 112: varve.namespace.ListReferences.from_pack:type_name -> varve.block.PackId
+	90,  // 113: varve.namespace.ListReferences.previous_copies_of:type_name -> varve.block.PackId
+	83,  // 114: varve.namespace.References.packs:type_name -> varve.block.Pack
 	22,  // 115: varve.namespace.References.jobs:type_name -> varve.namespace.Change
-	88,  // 116: varve.namespace.References.from_pack:type_name -> varve.block.PackId
-	81,  // 117: varve.namespace.References.previous_copies:type_name -> varve.block.Pack
-	110, // 118: varve.namespace.References.named:type_name -> varve.block.Place
-	88,  // 119: varve.namespace.Survey.skip:type_name -> varve.block.PackId
-	58,  // 120: varve.namespace.Survey.recodable:type_name -> varve.namespace.Recodable
-	56,  // 121: varve.namespace.Survey.weak:type_name -> varve.namespace.PackOffset
-	74,  // 122: varve.namespace.PreviousCopies.found:type_name -> varve.namespace.PreviousCopies.Found
-	81,  // 123: varve.namespace.PreviousCopies.successors:type_name -> varve.block.Pack
-	77,  // 124: varve.namespace.PreviousCopies.settings:type_name -> varve.v1.Settings
-	88,  // 125: varve.namespace.PackOffset.pack:type_name -> varve.block.PackId
-	98,  // 126: varve.namespace.Weak.schemes:type_name -> varve.v1.Scheme
-	56,  // 127: varve.namespace.Weak.next:type_name -> varve.namespace.PackOffset
-	77,  // 128: varve.namespace.Weak.settings:type_name -> varve.v1.Settings
-	88,  // 129: varve.namespace.Recodable.from_pack:type_name -> varve.block.PackId
-	88,  // 130: varve.namespace.Recodable.runt:type_name -> varve.block.PackId
-	77,  // 131: varve.namespace.Recodables.settings:type_name -> varve.v1.Settings
-	2,   // 132: varve.namespace.Inspect.settled:type_name -> varve.namespace.Inspect.Settled
-	62,  // 133: varve.namespace.Inspection.needs:type_name -> varve.namespace.Need
-	75,  // 134: varve.namespace.Inspection.counts:type_name -> varve.namespace.Inspection.CountsEntry
-	81,  // 135: varve.namespace.Need.pack:type_name -> varve.block.Pack
-	76,  // 136: varve.namespace.TakeInventory.checked:type_name -> varve.namespace.TakeInventory.CheckedEntry
-	64,  // 137: varve.namespace.Inventories.stores:type_name -> varve.namespace.Inventory
-	94,  // 138: varve.namespace.Census.stores:type_name -> varve.namespace.Store
-	83,  // 139: varve.namespace.Answer.error:type_name -> varve.v1.Error
-	70,  // 140: varve.namespace.Answer.located:type_name -> varve.namespace.Located
-	111, // 141: varve.namespace.Answer.listing:type_name -> varve.v1.ListResponse
-	112, // 142: varve.namespace.Answer.description:type_name -> varve.v1.Namespace
-	113, // 143: varve.namespace.Answer.snapshots:type_name -> varve.v1.ListSnapshotsResponse
-	71,  // 144: varve.namespace.Answer.counted:type_name -> varve.namespace.Counted
-	114, // 145: varve.namespace.Answer.log:type_name -> varve.v1.LogResponse
-	115, // 146: varve.namespace.Answer.diff:type_name -> varve.v1.DiffResponse
-	116, // 147: varve.namespace.Answer.transactions:type_name -> varve.v1.ListTransactionsResponse
-	0,   // 148: varve.namespace.Answer.verdicts:type_name -> varve.namespace.Verdict
-	55,  // 149: varve.namespace.Answer.previous_copies:type_name -> varve.namespace.PreviousCopies
-	110, // 150: varve.namespace.Answer.places:type_name -> varve.block.Place
-	61,  // 151: varve.namespace.Answer.inspection:type_name -> varve.namespace.Inspection
-	65,  // 152: varve.namespace.Answer.inventories:type_name -> varve.namespace.Inventories
-	117, // 153: varve.namespace.Answer.lost:type_name -> varve.v1.ListLostResponse
-	59,  // 154: varve.namespace.Answer.recodables:type_name -> varve.namespace.Recodables
-	118, // 155: varve.namespace.Answer.objects:type_name -> varve.namespace.Listing
-	57,  // 156: varve.namespace.Answer.weak:type_name -> varve.namespace.Weak
-	43,  // 157: varve.namespace.Answer.held:type_name -> varve.namespace.Held
-	51,  // 158: varve.namespace.Answer.references:type_name -> varve.namespace.References
-	119, // 159: varve.namespace.Answer.call:type_name -> varve.namespace.Key
-	70,  // 160: varve.namespace.Answer.many:type_name -> varve.namespace.Located
-	25,  // 161: varve.namespace.Answer.awaited:type_name -> varve.namespace.Awaited
-	120, // 162: varve.namespace.Answer.feed:type_name -> varve.v1.FeedResponse
-	121, // 163: varve.namespace.Answer.used_keys:type_name -> varve.v1.UsedKeys
-	40,  // 164: varve.namespace.Answer.reviewed:type_name -> varve.namespace.Reviewed
-	122, // 165: varve.namespace.Answer.history:type_name -> varve.v1.MeasureHistoryResponse
-	37,  // 166: varve.namespace.Answer.news:type_name -> varve.namespace.News
-	123, // 167: varve.namespace.Located.file:type_name -> varve.v1.File
-	110, // 168: varve.namespace.Located.places:type_name -> varve.block.Place
-	92,  // 169: varve.namespace.Located.object:type_name -> varve.namespace.Object
-	91,  // 170: varve.namespace.Located.blocks:type_name -> varve.block.Block
-	110, // 171: varve.namespace.Located.previous_copies:type_name -> varve.block.Place
-	83,  // 172: varve.namespace.Located.error:type_name -> varve.v1.Error
-	98,  // 173: varve.namespace.Counted.held_widest:type_name -> varve.v1.Scheme
-	77,  // 174: varve.namespace.Counted.settings:type_name -> varve.v1.Settings
-	98,  // 175: varve.namespace.Counted.schemes:type_name -> varve.v1.Scheme
-	124, // 176: varve.namespace.Counted.following:type_name -> varve.v1.Following
-	125, // 177: varve.namespace.Counted.largest_holder:type_name -> varve.v1.OpenTransactions
-	84,  // 178: varve.namespace.FindCall.attempt:type_name -> varve.namespace.Attempt
-	110, // 179: varve.namespace.PreviousCopies.Found.places:type_name -> varve.block.Place
-	180, // [180:180] is the sub-list for method output_type
-	180, // [180:180] is the sub-list for method input_type
-	180, // [180:180] is the sub-list for extension type_name
-	180, // [180:180] is the sub-list for extension extendee
-	0,   // [0:180] is the sub-list for field type_name
+	90,  // 116: varve.namespace.References.from_pack:type_name -> varve.block.PackId
+	83,  // 117: varve.namespace.References.previous_copies:type_name -> varve.block.Pack
+	112, // 118: varve.namespace.References.named:type_name -> varve.block.Place
+	90,  // 119: varve.namespace.Survey.skip:type_name -> varve.block.PackId
+	60,  // 120: varve.namespace.Survey.recodable:type_name -> varve.namespace.Recodable
+	58,  // 121: varve.namespace.Survey.weak:type_name -> varve.namespace.PackOffset
+	55,  // 122: varve.namespace.Survey.small_stripes:type_name -> varve.namespace.SmallStripes
+	90,  // 123: varve.namespace.SmallStripes.from:type_name -> varve.block.PackId
+	90,  // 124: varve.namespace.SmallStripesFound.next:type_name -> varve.block.PackId
+	79,  // 125: varve.namespace.SmallStripesFound.settings:type_name -> varve.v1.Settings
+	76,  // 126: varve.namespace.PreviousCopies.found:type_name -> varve.namespace.PreviousCopies.Found
+	83,  // 127: varve.namespace.PreviousCopies.successors:type_name -> varve.block.Pack
+	79,  // 128: varve.namespace.PreviousCopies.settings:type_name -> varve.v1.Settings
+	90,  // 129: varve.namespace.PackOffset.pack:type_name -> varve.block.PackId
+	100, // 130: varve.namespace.Weak.schemes:type_name -> varve.v1.Scheme
+	58,  // 131: varve.namespace.Weak.next:type_name -> varve.namespace.PackOffset
+	79,  // 132: varve.namespace.Weak.settings:type_name -> varve.v1.Settings
+	90,  // 133: varve.namespace.Recodable.from_pack:type_name -> varve.block.PackId
+	90,  // 134: varve.namespace.Recodable.runt:type_name -> varve.block.PackId
+	79,  // 135: varve.namespace.Recodables.settings:type_name -> varve.v1.Settings
+	2,   // 136: varve.namespace.Inspect.settled:type_name -> varve.namespace.Inspect.Settled
+	64,  // 137: varve.namespace.Inspection.needs:type_name -> varve.namespace.Need
+	77,  // 138: varve.namespace.Inspection.counts:type_name -> varve.namespace.Inspection.CountsEntry
+	83,  // 139: varve.namespace.Need.pack:type_name -> varve.block.Pack
+	78,  // 140: varve.namespace.TakeInventory.checked:type_name -> varve.namespace.TakeInventory.CheckedEntry
+	66,  // 141: varve.namespace.Inventories.stores:type_name -> varve.namespace.Inventory
+	96,  // 142: varve.namespace.Census.stores:type_name -> varve.namespace.Store
+	85,  // 143: varve.namespace.Answer.error:type_name -> varve.v1.Error
+	72,  // 144: varve.namespace.Answer.located:type_name -> varve.namespace.Located
+	113, // 145: varve.namespace.Answer.listing:type_name -> varve.v1.ListResponse
+	114, // 146: varve.namespace.Answer.description:type_name -> varve.v1.Namespace
+	115, // 147: varve.namespace.Answer.snapshots:type_name -> varve.v1.ListSnapshotsResponse
+	73,  // 148: varve.namespace.Answer.counted:type_name -> varve.namespace.Counted
+	116, // 149: varve.namespace.Answer.log:type_name -> varve.v1.LogResponse
+	117, // 150: varve.namespace.Answer.diff:type_name -> varve.v1.DiffResponse
+	118, // 151: varve.namespace.Answer.transactions:type_name -> varve.v1.ListTransactionsResponse
+	0,   // 152: varve.namespace.Answer.verdicts:type_name -> varve.namespace.Verdict
+	57,  // 153: varve.namespace.Answer.previous_copies:type_name -> varve.namespace.PreviousCopies
+	112, // 154: varve.namespace.Answer.places:type_name -> varve.block.Place
+	63,  // 155: varve.namespace.Answer.inspection:type_name -> varve.namespace.Inspection
+	67,  // 156: varve.namespace.Answer.inventories:type_name -> varve.namespace.Inventories
+	119, // 157: varve.namespace.Answer.lost:type_name -> varve.v1.ListLostResponse
+	61,  // 158: varve.namespace.Answer.recodables:type_name -> varve.namespace.Recodables
+	120, // 159: varve.namespace.Answer.objects:type_name -> varve.namespace.Listing
+	59,  // 160: varve.namespace.Answer.weak:type_name -> varve.namespace.Weak
+	56,  // 161: varve.namespace.Answer.small_stripes:type_name -> varve.namespace.SmallStripesFound
+	43,  // 162: varve.namespace.Answer.held:type_name -> varve.namespace.Held
+	51,  // 163: varve.namespace.Answer.references:type_name -> varve.namespace.References
+	121, // 164: varve.namespace.Answer.call:type_name -> varve.namespace.Key
+	72,  // 165: varve.namespace.Answer.many:type_name -> varve.namespace.Located
+	25,  // 166: varve.namespace.Answer.awaited:type_name -> varve.namespace.Awaited
+	122, // 167: varve.namespace.Answer.feed:type_name -> varve.v1.FeedResponse
+	123, // 168: varve.namespace.Answer.used_keys:type_name -> varve.v1.UsedKeys
+	40,  // 169: varve.namespace.Answer.reviewed:type_name -> varve.namespace.Reviewed
+	124, // 170: varve.namespace.Answer.history:type_name -> varve.v1.MeasureHistoryResponse
+	37,  // 171: varve.namespace.Answer.news:type_name -> varve.namespace.News
+	125, // 172: varve.namespace.Located.file:type_name -> varve.v1.File
+	112, // 173: varve.namespace.Located.places:type_name -> varve.block.Place
+	94,  // 174: varve.namespace.Located.object:type_name -> varve.namespace.Object
+	93,  // 175: varve.namespace.Located.blocks:type_name -> varve.block.Block
+	112, // 176: varve.namespace.Located.previous_copies:type_name -> varve.block.Place
+	85,  // 177: varve.namespace.Located.error:type_name -> varve.v1.Error
+	100, // 178: varve.namespace.Counted.held_widest:type_name -> varve.v1.Scheme
+	79,  // 179: varve.namespace.Counted.settings:type_name -> varve.v1.Settings
+	100, // 180: varve.namespace.Counted.schemes:type_name -> varve.v1.Scheme
+	126, // 181: varve.namespace.Counted.following:type_name -> varve.v1.Following
+	127, // 182: varve.namespace.Counted.largest_holder:type_name -> varve.v1.OpenTransactions
+	86,  // 183: varve.namespace.FindCall.attempt:type_name -> varve.namespace.Attempt
+	112, // 184: varve.namespace.PreviousCopies.Found.places:type_name -> varve.block.Place
+	185, // [185:185] is the sub-list for method output_type
+	185, // [185:185] is the sub-list for method input_type
+	185, // [185:185] is the sub-list for extension type_name
+	185, // [185:185] is the sub-list for extension extendee
+	0,   // [0:185] is the sub-list for field type_name
 }
 
 func init() { file_namespacepb_commands_proto_init() }
@@ -8083,14 +8252,14 @@ func file_namespacepb_commands_proto_init() {
 	file_namespacepb_commands_proto_msgTypes[33].OneofWrappers = []any{}
 	file_namespacepb_commands_proto_msgTypes[49].OneofWrappers = []any{}
 	file_namespacepb_commands_proto_msgTypes[51].OneofWrappers = []any{}
-	file_namespacepb_commands_proto_msgTypes[68].OneofWrappers = []any{}
+	file_namespacepb_commands_proto_msgTypes[70].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_namespacepb_commands_proto_rawDesc), len(file_namespacepb_commands_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   74,
+			NumMessages:   76,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
