@@ -32,7 +32,7 @@ Twelve processes on four cores of an overloaded machine, with 32,768 stripes in 
 | `audit --quick`, one run | 8 MiB | 2.7 s | 4.9 s |
 | `audit`, one run | 3,169 MiB | 9.2 s | 11.6 s |
 
-**The goal of 5 s for a store of 700,000 shards is missed.** That would take about 45 s of CPU, on the leaders, the gateway and the stores. Namespaces are asked side by side, and the pages of one in turn.
+**The goal of 5 s for a store of 700,000 shards was missed,** until [416](416-screening-a-stop.md). That would take about 45 s of CPU, on the leaders, the gateway and the stores. Namespaces are asked side by side, and the pages of one in turn.
 To get there, no name may be sent for a layout that has a margin: each layout's row would keep a sum of names for each of its stores, and a store one for each ended lease.
 
 **What is given up.** A shard that is zeroed or cut inside its own file, with no crash, used to be found by the next restart or `ok-to-stop`. It is now found by scrubbing, a read or the full audit. Packs without a margin are still read to their ends.

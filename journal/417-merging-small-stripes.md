@@ -36,7 +36,19 @@ So the look is left out of the count, and is added once the row is asked for in 
 | a full disk | A merge needs a client's room, and waits in silence without it. |
 | a mixed cluster | It begins once the namespace is at level 3. |
 
-MEASURED
+## Measured
+
+Twelve processes on an overloaded machine, with their files in memory, and one run. `put -r` stored 65,536 files of 4 KiB. One client then published a tiny file every 20 ms.
+
+| | before | after |
+| --- | --- | --- |
+| shards, by `audit` | 2,127 | 207, for the same files and 3,268 more |
+| that client's p50 and p99 | 6 and 17 ms, in seconds without a merge | 7 and 29 ms, in those with one |
+
+All 256 MiB were merged, at about 45 MiB a second while it ran. Every file then read the same, also with a store killed, and the audit was clean after that store had been wiped and rebuilt.
+One node merges one stripe at a time and rests as long, so a single namespace that brings more small files than that falls behind. That was not tried.
+
+76 seeds of the simulation passed with merges in them, and 10,000 random histories, of which 1,125 had a block two steps away.
 
 **Limits.** A node looks through all of a namespace's packs once after each start, at a tenth of a core. The rows of the small stripes stay, without their shards, for as long as their blocks live.
 Rot in a merged stripe has 16 MiB rebuilt. The pace was not measured on hard disks.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
+	"github.com/tidewater-imaging/varve/internal/metadata/host"
 	"github.com/tidewater-imaging/varve/internal/storage/packs"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -20,6 +21,11 @@ var (
 	benchStores = flag.Int("stores", 12, "how many stores BenchmarkOkToStop has")
 	benchShards = flag.Int("shards", 25_000, "how many shards each of them holds")
 )
+
+func (r *rig) loggedMs() uint64 {
+	led := r.server.Led()
+	return led[slices.IndexFunc(led, func(led host.Led) bool { return led.Group == r.ns.Id })].LoggedMs
+}
 
 // fill commits tiny packs of a scheme, 32 in a row to the same stores. choose is given the number of the first of those.
 func (r *rig) fill(scheme *block.Scheme, count int, choose func(first int) []uint32) (all []*blockpb.Pack) {
@@ -32,8 +38,7 @@ func (r *rig) fill(scheme *block.Scheme, count int, choose func(first int) []uin
 	must(r.t, err)
 	r.ns = r.maps.Map().Namespace("filled")
 	reserve := &pb.Reserve{LifeMs: 3_600_000, NeedBytes: uint64(count * packBytes * block.Width(scheme))}
-	last := r.propose(&pb.Command{Op: &pb.Command_Reserve{Reserve: reserve}})
-	lease := last.Lease
+	lease := r.propose(&pb.Command{Op: &pb.Command_Reserve{Reserve: reserve}}).Lease
 	sender := packs.New(r.net, r.maps, block.NewBuffers(0))
 	for first := 0; first < count; first += perCommit {
 		commit := &pb.Commit{Protection: protection}
@@ -60,8 +65,8 @@ func (r *rig) fill(scheme *block.Scheme, count int, choose func(first int) []uin
 		for _, err := range sender.Send(r.t.Context(), r.ns.Id, receipts, shards) {
 			must(r.t, err)
 		}
-		id := &varvepb.RequestId{BirthMs: last.LoggedMs, Nonce: binary.BigEndian.AppendUint64(make([]byte, 8), uint64(first))}
-		last = r.propose(&pb.Command{Request: id, Op: &pb.Command_Commit{Commit: commit}})
+		id := &varvepb.RequestId{BirthMs: r.loggedMs(), Nonce: binary.BigEndian.AppendUint64(make([]byte, 8), uint64(first))}
+		r.propose(&pb.Command{Request: id, Op: &pb.Command_Commit{Commit: commit}})
 		all = append(all[:min(len(all), 1<<14)], commit.Packs...)
 	}
 	return all

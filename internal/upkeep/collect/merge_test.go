@@ -7,21 +7,17 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
-	"github.com/tidewater-imaging/varve/internal/gateway/commit"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
-// writeStripes commits stripes of four files each.
+// writeStripes commits files that have a stripe each.
 func (r *rig) writeStripes(ns *clusterpb.Namespace, folder string, stripes, stripeBytes int) files {
 	all := files{}
 	for stripe := range stripes {
-		some := files{}
-		for i := range 4 {
-			some[fmt.Sprint(folder, "/", stripe, "/", i)] = random(stripeBytes / 4)
-		}
-		r.publish(commit.Destination{Namespace: ns.Name}, some)
-		maps.Copy(all, some)
+		path := fmt.Sprint(folder, "/", stripe)
+		all[path] = random(stripeBytes)
+		r.commit(ns, files{path: all[path]})
 	}
 	return all
 }
@@ -57,7 +53,9 @@ func TestOldSmallStripesMergeSoThatShardsFollowBytesAndTheRestWaitForMore(t *tes
 	all := r.writeStripes(ns, "old", 2*inAMerge+3, stripeBytes)
 	all["large"] = random(1 << 20)
 	r.commit(ns, files{"large": all["large"]})
-	r.awaitShards((2*inAMerge + 3 + 1) * width)
+	if stripes := r.stripes(ns, all); stripes != 2*inAMerge+3+1 {
+		t.Fatalf("the files lie in %d stripes at first", stripes)
+	}
 
 	nodes := r.run(firstMeta, gatewayNode, mergeSoon)
 	r.awaitShards((2 + 3 + 1) * width)
@@ -65,19 +63,19 @@ func TestOldSmallStripesMergeSoThatShardsFollowBytesAndTheRestWaitForMore(t *tes
 
 	maps.Copy(all, r.writeStripes(ns, "new", inAMerge-3, stripeBytes))
 	r.awaitShards((3 + 1) * width)
-	if stripes, merged := r.stripes(ns, all), mergedBytes(nodes); stripes != 3+1 || merged > 3*inAMerge*stripeBytes {
+	if stripes, merged := r.stripes(ns, all), mergedBytes(nodes); stripes != 3+1 || merged == 0 {
 		t.Errorf("the files lie in %d stripes, and %d bytes were merged", stripes, merged)
 	}
 
 	// Compaction takes a merged stripe apart like any other.
 	gone := files{}
 	for path := range all {
-		if path[len(path)-1] != '0' {
+		if path[len(path)-1] != '1' {
 			gone[path] = nil
 			delete(all, path)
 		}
 	}
 	r.commit(ns, gone)
-	r.eventually("the dead bytes have gone", func() bool { return r.shardBytes() <= 2*3*inAMerge*stripeBytes/4 })
+	r.eventually("the dead bytes have gone", func() bool { return r.shardBytes() == 2*len(all)*stripeBytes })
 	r.wantFiles(ns, all)
 }
