@@ -13,6 +13,8 @@
 
 Each store adds up its own shards, as a sum that every edit of the index changes. A start counts the index in the background. The store reports that sum, and `cluster.RepairRoomOf` is the one owner of the rest.
 The room is simply left out of the `free_bytes` that the store reports, so placement, the choice of cells, the shares of namespaces and `STORE_FULL` needed no change. A rebuilt shard says that it is one.
+120cca21 calls that figure the room on the stores, and had left the reserve out of it already. Its alert fires at 15% free, so with the kept room counted in, a cluster of four machines would stop writing first.
+A script that compares it with the disks' own free space no longer finds them equal, which no document promised, and the changelog says so.
 
 ## What was guessed wrong
 

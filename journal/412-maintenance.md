@@ -26,4 +26,7 @@ A pause of all repair, as Ceph's `noout`, would have been simpler. But a disk th
 100 processes on one machine: 12 meta nodes, 8 gateways and 80 stores in four zones, with `--down-after 6s` and repair and replacement after 10 s. Each zone was stopped for 25 s, while three clients wrote and read back files of 2 KB and 1.5 MB.
 None of 2,206 requests failed, no shard was moved, and every group ended on the nodes that it began on. The first zone was admitted in 1 s, and the others after 15 to 21 s, once the leases from before the last restart had ended. That is one run, with a light load.
 
+`TestScaleARollingRestartOfAHundredNodesMovesNothingAndFailsNoRequest`, behind the tag `long`, now does the same with eight clients that also take snapshots. In its one run 5,492 files were written and read back with no failure,
+the slowest in 3.4 s, and nothing moved.
+
 **Limit.** `ok-to-stop` reads the packs that have no margin. In four zones that is a quarter of the stripes, for any one zone.

@@ -23,7 +23,11 @@ Now only the screening runs ahead, and the gateway remembers which packs of a pa
 
 `BenchmarkOkToStop` has one namespace with one replica, and all nodes in one process, with their files in memory. The machine was five to ten times overloaded.
 
-TABLE
+| 700,000 shards on each store | an answer took |
+| --- | --- |
+| before, 12 stores, eight shared cores | 34 s in two calls, and 25 s |
+| 12 stores, eight cores, ahead of other work | 1.7, 3.1, 1.4 and 1.7 s |
+| 12 stores, four shared cores | 6.1, 2.2 and 2.5 s |
 
 At 200,000 shards the leader's scan, the stores' lookups and the gateway took 31, 28 and 21% of the CPU, which was 5 µs for each shard of the store. The scan is the one part that is not side by side.
 So the time follows the packs of the largest namespace, and namespaces are asked at once.
