@@ -37,7 +37,7 @@ A mark needed only 15 points more than some peer, which most had at some time. S
 
 - A span is now a second. A node is held to the best of its last three, and a peer speaks with the worst of its last eight. So a mark comes within about four seconds.
 - A gateway is marked only if it also loses half. For the nodes of one home the margin alone still counts.
-- If the planner has no gateway to put in its place, replies leave it out, as long as its home keeps two thirds. In the first run a gateway with half as much again as its share had the best p99 but one.
+- If the planner has no gateway to put in its place, replies leave it out, as long as its home keeps two thirds. In the first run a gateway that carried three quarters more than the mean had the best p99 but one.
 
 Stopping a process withholds nothing that the kernel counts, so **these three were tested only on a simulated clock**.
 
