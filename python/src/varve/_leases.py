@@ -4,7 +4,9 @@ import os
 import threading
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
+from functools import partial
 
+from ._later import start_later
 from ._session import Message, Session
 from .address import Address
 from .errors import Denied, Invalid, NotFound, VarveError
@@ -83,7 +85,7 @@ class Lease:
         self._left.set()
         self._pid, self._left = os.getpid(), threading.Event()
         if self._address.in_transaction:
-            threading.Thread(target=self._keep_alive, args=(self._left,), name=f"varve {self.ref}", daemon=True).start()
+            start_later(_SOONEST_RENEWAL, self._left, partial(self._keep_alive, self._left), f"varve {self.ref}")
 
     def _keep_alive(self, left: threading.Event) -> None:
         """No renewal waits for the one before, since the wait for one that is lost may outlast the transaction."""
@@ -101,7 +103,8 @@ class Lease:
                 room.release()
 
         patience = _SOONEST_RENEWAL
-        while not left.wait(pause) and not gone.is_set() and room.acquire():
+        while not left.is_set() and not gone.is_set() and room.acquire():
             (renewal := threading.Thread(target=renew, name=f"varve {self.ref}", daemon=True)).start()
             renewal.join(patience)
             patience = min(2 * patience, _LONGEST_TIMEOUT) if renewal.is_alive() else _SOONEST_RENEWAL
+            left.wait(pause)
