@@ -20,7 +20,7 @@ The objection to the last had been that the log checks a copy's file and not its
 The entry carries a sum of the packs, shards and ranges that the stores have read. Each replica works out the same sum for the sources as it applies the entry, and answers `source_changed` if it differs.
 The copy then takes the way of any whose source has changed. `model/guess.pml` has the argument. It is stronger than the fresh query was, which let a block move unread between the query and the entry.
 
-Since any word will do, a follower is asked too if the leader has not answered in 15 ms. Nothing is concluded or reported from a guess: if the stores do not confirm it, the fresh query follows as before.
+Since any word will do, a busy gateway asks a follower too if the leader has not answered in 15 ms. After 200 ms it gives up. Nothing is concluded or reported from a guess: if the stores do not confirm it, the fresh query follows as before.
 
 | it meets | how |
 | --- | --- |

@@ -19,7 +19,8 @@ func (p *Publish) confirmByGuess() bool {
 		return false
 	}
 	asked := &pb.ListReferences{Changes: slices.DeleteFunc(slices.Clone(p.changes), isDelete)}
-	page := p.pl.meta.Guess(p.ns, &pb.Query{Op: &pb.Query_ListReferences{ListReferences: asked}}).GetReferences()
+	query := &pb.Query{Op: &pb.Query_ListReferences{ListReferences: asked}}
+	page := p.pl.meta.Guess(p.ns, query, p.pl.batches.busy()).GetReferences()
 	if page == nil || page.More {
 		return false
 	}

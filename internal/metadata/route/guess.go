@@ -10,12 +10,16 @@ import (
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
-// lateGuess is how long the leader has to itself. It is asked first, since a follower applies each entry a little later.
-const lateGuess = 15 * time.Millisecond
+const (
+	// lateGuess is how long the leader has to itself. It is asked first, since a follower applies each entry a little later.
+	lateGuess = 15 * time.Millisecond
+	// After guessTimeout the leader may be gone, and only Query would find the next.
+	guessTimeout = 200 * time.Millisecond
+)
 
-// Guess is Glimpse for a caller that asks nothing else meanwhile, and so must not wait for a leader that has stalled. It takes a
-// follower's word if that comes first.
-func (c *Client) Guess(ns *clusterpb.Namespace, query *pb.Query) *pb.Answer {
+// Guess is Glimpse for a caller that asks nothing else meanwhile, and so must not wait for a leader that has stalled. A busy one takes a
+// follower's word if that comes first. A quiet one is often late only for cold links, and may be about to copy what it has just written.
+func (c *Client) Guess(ns *clusterpb.Namespace, query *pb.Query, busy bool) *pb.Answer {
 	leader := c.Leader(ns.Id)
 	if leader == 0 || c.net.Suspect(leader.Peer().Node) {
 		return nil
@@ -25,13 +29,18 @@ func (c *Client) Guess(ns *clusterpb.Namespace, query *pb.Query) *pb.Answer {
 		c.net.Go(replica.Peer(), transport.Calls, KindQuery, request, AttemptTimeout, func(data []byte, err error) { answers <- ownAnswerIn(data, err) })
 	}
 	ask(leader)
-	late := time.NewTimer(lateGuess)
-	defer late.Stop()
+	timeUp := time.After(guessTimeout)
+	var late <-chan time.Time
+	if busy {
+		late = time.After(lateGuess)
+	}
 	for {
 		select {
 		case answer := <-answers:
 			return ifFitting(answer, query)
-		case <-late.C:
+		case <-timeUp:
+			return nil
+		case <-late:
 			if spare := c.spareVoter(ns.Id, []consensus.ReplicaID{leader}); spare != 0 {
 				ask(spare)
 			}

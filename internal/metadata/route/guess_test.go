@@ -36,8 +36,11 @@ func TestAGuessDoesNotWaitForAStalledLeader(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c, ns, query := withStalledVoter(t, 1)
 		began := time.Now()
-		if answer := c.Guess(ns, query); answer == nil || time.Since(began) > 2*lateGuess {
+		if answer := c.Guess(ns, query, true); answer == nil || time.Since(began) > 2*lateGuess {
 			t.Errorf("got %v after %v", answer, time.Since(began))
+		}
+		if answer := c.Guess(ns, query, false); answer != nil || time.Since(began) > 2*guessTimeout {
+			t.Errorf("a quiet caller got %v after %v", answer, time.Since(began))
 		}
 	})
 }
