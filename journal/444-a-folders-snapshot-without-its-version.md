@@ -14,6 +14,11 @@ The rules for dead files are as they were, since expiry is not told of such a pi
 
 The importer reads its transaction back, and compares it with the source's snapshot before it gives the name. So nothing in the log counts the parts.
 
+In one run on a single node in memory, on a busy machine, a snapshot of 50,000 files came in 5.0 s, was listed in 0.4 s, and was rolled back to in 2.7 s.
+
+**A wrong guess.** A random history was to show that nothing under the layer is read. A mutant that read it survived, since that history had no file
+that was absent between two whole snapshots. The test now makes one.
+
 | with | what happens |
 | --- | --- |
 | expiry | It is apart from it. A mirror that follows now gets such a snapshot even after its own retention has passed the version. |

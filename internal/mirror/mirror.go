@@ -49,6 +49,8 @@ type Options struct {
 	OnMissed func(after, before uint64)
 	// SnapshotGrace, unless it is 0, replaces the 30 s for which a mirror that follows keeps each version, whatever its retention.
 	SnapshotGrace time.Duration
+	// MostKept, unless it is 0, replaces the million versions that such a mirror can keep from before a skip.
+	MostKept uint64
 }
 
 // Report is what a finished mirror has.

@@ -134,16 +134,16 @@ func (p *pass) skipExpired(ctx context.Context, t *transfer, source *pb.Namespac
 	if err != nil {
 		return err
 	}
-	if p.OnMissed != nil && p.following && t.head != source.GetOrigin() {
+	if p.OnMissed != nil && p.following && t.head != source.GetOrigin() && p.oldest > t.head+1 {
 		p.OnMissed(t.head, p.oldest)
 	}
-	t.skips = true
 	defer func() { t.skips = false }()
 	for _, version := range append(named.between(t.head, p.oldest), p.oldest) {
 		if err := p.keep(ctx, named.take(t.head), t.head); err != nil {
 			return err
 		}
 		after, from := t.head, t.stagedUpTo(version)
+		t.skips = version > after+1
 		if err := t.run(ctx, func(ctx context.Context, give sink) error { return p.readSkip(ctx, after, from, version, give) }); err != nil {
 			return err
 		}

@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -84,7 +85,7 @@ func (j *job) listOwn(ctx context.Context, source, mirror *pb.Namespace) (kept [
 			}
 			next, untilMs = entry, min(untilMs, entry.UnixMs)
 		}
-		if uint64(len(kept))+mirror.ThinnedVersions > mostKept {
+		if uint64(len(kept))+mirror.ThinnedVersions > cmp.Or(j.MostKept, mostKept) {
 			return nil, j.errTooManyToKeep(mirror)
 		}
 		from = page.Next
@@ -126,5 +127,5 @@ func leastAfter(ns *pb.Namespace, version uint64) uint64 {
 func (j *job) errTooManyToKeep(mirror *pb.Namespace) error {
 	return halt{errs.New(errs.Conflict, "the source's versions after %d expired before they were brought, and a mirror can keep at most %d versions from "+
 		"before such a gap. Shorten its retention with `varve ns set %s`, and set that back once it has caught up. "+
-		"Or keep it as it is, and make another mirror", mirror.Head, mostKept, j.Name)}
+		"Or keep it as it is, and make another mirror", mirror.Head, cmp.Or(j.MostKept, mostKept), j.Name)}
 }

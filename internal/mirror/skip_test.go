@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/client"
+	"github.com/tidewater-imaging/varve/internal/mirror"
 )
 
 // fallBehind leaves a mirror with five versions and a retention, whose source has let the sixth expire, and keeps the seventh.
@@ -146,4 +147,27 @@ func TestThinningThatIsTurnedOnAtTheSourceTooLateCostsTheMirrorNoHistory(t *test
 			}
 		})
 	}
+}
+
+func TestAMirrorThatHasMissedNoVersionKeepsItsHistoryAsItWas(t *testing.T) {
+	from, to := newPair(t)
+	from.commit(put("a", "1"))
+	to.catchUp(from).kill()
+	from.commit(put("a", "2"))
+	from.keep(1)
+	to.catchUp(from)
+	if ns := to.describe(); ns.Head != 2 || ns.Oldest > 1 || ns.ThinnedVersions != 0 {
+		t.Errorf("the mirror is %+v", ns)
+	}
+}
+
+func TestAMirrorWithTooManyVersionsToKeepStopsAndLosesNone(t *testing.T) {
+	from, to := fallBehind(t, client.Settings{KeepVersions: new(uint64(0))})
+	options := mirror.Options{From: from.Client, To: to.Client, Source: "tiles", Name: "tiles", MostKept: 4}
+	wantError(t, mirror.Follow(t.Context(), options), client.Conflict, "at most 4 versions")
+	if ns := to.describe(); !ns.Mirror.Following.Stopped || len(to.log("", "")) != 5 {
+		t.Errorf("the mirror is %+v, with %d versions", ns.Mirror.Following, len(to.log("", "")))
+	}
+	to.catchUp(from)
+	to.wantThinned("a run with more room", 5, 4, 3, 2, 1)
 }
