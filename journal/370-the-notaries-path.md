@@ -93,5 +93,5 @@ On a full disk additions use room that the files have already, and if those coul
 On separate machines the notaries' stage did not get shorter: 6.1 ms, in a run whose round trip was 3.4 ms where it had been 1.9. Messages and syncs a commit rose by over a third, since a leader has more turns, and each calls four notaries.
 One sync for both copies, or a read check that rides on a note's call, would be the next things to try.
 
-`slow-notaries-leave-commits-unknown` stays open. A commit still waits for a sync that is under way and its own, at the log and again at the notaries, and four syncs of over 2.5 s outlast its 10 s.
+[373](373-the-quickest-notaries.md) has since changed the choice of notaries. `slow-notaries-leave-commits-unknown` stayed open, and was [fixed later](bug-slow-notaries-leave-commits-unknown.md). A commit still waits for a sync that is under way and its own, at the log and again at the notaries, and four syncs of over 2.5 s outlast its 10 s.
 To overlap the syncs of one file would pass the test, whose disk only sleeps, and do little on a disk that is really saturated. Longer time-outs would have to go through the gateway and every client.

@@ -29,7 +29,7 @@ just in the other follower's turn. It now stands still while they take turns.
 On real processes there is only one run of each, at 2,000 commits a second on a machine that was far too busy, and before the last two fixes. With the leader paused for 4 s, the worst second's p99 during the pause was 860 ms.
 Behind 2 Mbit/s it was 1,556 ms, though no second was without commits. Idle groups had stayed with that leader, and are now woken. With a follower paused it was 227 ms, where calm seconds had 30 to 140.
 
-**Not done.** Nothing was changed for a leader whose syncs are slow, nor for a follower's return, and elections under overload were not counted against 120cca21. For the return, look first at `catchUpBytesPerTurn`,
+**Not done** here, and since done in [374](374-slow-leaders-and-returning-followers.md). Nothing was changed for a leader whose syncs are slow, nor for a follower's return, and elections under overload were not counted against 120cca21. For the return, look first at `catchUpBytesPerTurn`,
 which lets one turn of the leader's loop read 1 MiB. A node whose groups are all idle is still found only by a request's 1.5 s.
 
 ## How it meets the rest
