@@ -18,3 +18,8 @@ So the load adds little on the meta nodes, and doubles the stores' tail. Both ru
 
 **The tail follows the few machines whose hosts withhold most, and they stay in use.** In the first run, three gateways that lost 4 to 8% had a p99 of 60 to 67 ms, and those that lost 18 to 28% had 144 to 175. One that lost 4% had 203, which was not traced.
 In the second, one that lost 47% had a p50 of 72 ms and a p99 of 1,212. It was marked as starved only 22 s into the run, and carried 820 operations a second on average while another gateway stood idle.
+
+## Going round the slow machines
+
+Gateways now leave a starved machine sooner, repeat late reads and writes elsewhere, and verify a copy by one replica's word. Leaders call the quickest notaries.
+On one machine these were tried against pauses that only imitate such hosts. **Do they shorten the tail on the hosts themselves?** The same cluster runs the build before them and the build with them, in turn.
