@@ -51,3 +51,8 @@ The price is about a third of the writers' rate beside small commits, and perhap
 
 A profile of multipart uploads is flat: MD5 14%, the cipher 11%, SHA-256 7%, waking threads 10%, copies 11%, and the completion's reading 8%. That reading is also an eighth of the wall time, and rule 3 asks for it, as it does
 for an append. Nothing else is worth over 3%, short of a TLS with wide instructions.
+
+## Under faults
+
+Two runs at load 0.4, on a crowded machine, had one node killed and another paused for 5 s. No request failed, no answer was wrong, and every file read back. Their times show nothing: the two nodes were of one group where that
+was looked at, so it stood for the pause, and one stall of 3 s was not traced. Without faults, that machine had stalls of 5 s before the change.
