@@ -3,7 +3,7 @@
 ## The problem
 
 On separate machines the notaries' stage had a mean of 5.7 to 6.1 ms and a p99 of 20, where the append, with the same trip and sync, had 4.3 to 4.7 and 15 ([363](363-a-third-of-the-target-with-shorter-waits.md)).
-A third or more of the meta nodes lost 30 to 70% of their time to their hosts, for tens of seconds or for the whole run.
+A third or more of the meta nodes lost 30 to 70% of the time that they asked of their hosts, for tens of seconds or for the whole run.
 
 **Whom each stage waits for.** The append needs the leader and the quicker of two followers. The cross-check needs the quicker of those too, and had a mean of 0.1 to 0.3 ms, so nothing is to be had there.
 A note needs the third of four notaries *and* the slower follower, or else all four. That alone makes it the longer stage, and the choice of the four made it worse:
@@ -25,7 +25,7 @@ Each cell is one run of 3,000 commits in a row: the mean and the p99 of a whole 
 The mean also saves calls, since fewer notes are late and go to the whole set. The fifth notary gains 0.2 ms for 15% more calls, on machines where a message costs as much as the server's work on it.
 "Call no further notary beside a late voter" removed it. Read checks go to the same notaries as notes.
 
-On 19 real processes that were 2.4 ms apart, at 8,500 commits a second, three stores, a gateway and a follower were stopped for 40% of the time in slices of 4 to 16 ms. These are means in ms, of three runs in turn. The host withheld time in the first run before the change.
+On 19 real processes that were 2.4 ms apart, at 8,500 commits a second, four stores and a follower were stopped for 40% of the time in slices of 4 to 16 ms. These are means in ms, of three runs in turn. The host withheld time in the first run before the change.
 
 | | before | after |
 | --- | --- | --- |
@@ -33,7 +33,7 @@ On 19 real processes that were 2.4 ms apart, at 8,500 commits a second, three st
 | the same, with stalls | 7.3, 5.8, 5.7 | 5.4, 5.4, 5.1 |
 | a fresh read's round, with stalls | 8.5, 6.7, 6.5 | 6.1, 5.9, 5.8 |
 
-A publish's p99 did not move there, since one gateway of four was among the stopped. It has not been measured on separate machines here.
+A second's p99 of publishes was 47 to 62 ms with stalls, before and after, but for that first run. It has not been measured on separate machines here.
 
 ## CPU and syncs: not met
 

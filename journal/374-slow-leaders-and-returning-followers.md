@@ -35,5 +35,5 @@ The lateness by which followers leave must first build up to 0.5 s, which takes 
 
 ## Elections under overload
 
-Twelve nodes and the generator ran `publish.json` at 4 to 70 times what they could do, on five cores that they shared with other heavy work, for 20 to 25 s. Of 201 groups, 120cca21 had no election in four runs.
+Twelve nodes and the generator ran `publish.json` at 3 to 65 times what they could do, on five cores that they shared with other heavy work, for 20 to 25 s. Of 201 groups, 120cca21 had no election in four runs.
 This build had 4, 1, 0, 0 and 0. The other work varied severalfold between runs, and the two with elections got the least CPU, so this neither shows nor rules out a small rise. No node lost all its groups, as the early ways to stand would have made it.
