@@ -18,7 +18,7 @@ Shorter waits, long histories, the fleet's routine, large files, sharing and fol
 - **The 3,000 seeds and the mutants.** About 120 seeds from 74000001 on passed at 2c33d37b, before the last fix of draining, and some hundreds on earlier commits. A seed now costs 12 s of CPU.
   At ded8852f, 741 of 742 from 74000200 on passed. **Seed 74000545 fails**: two groups are still degraded 90 s after the faults have ended. Its cause is unknown.
   Only new mutants were run. Two new ones that survived were dropped, `batch-ignores-the-gate` survived 40 seeds, and `miss-writes-during-a-recount` was not run again after its test was sharpened. Seed 73000136 was interrupted.
-- **`make promise-check`**, and the scripts of fixed bugs. Appends, limited keys, mirrors, labels and reviews have no requests in the simulation.
+- **`make promise-check`**, and the scripts of fixed bugs. Mirrors have no requests in the simulation. Appends, limited keys, labels and reviews [now have](456-new-requests-in-the-checker.md).
 - **A whole `make test` on a quiet machine.** The host withheld up to 60% of this one's time. At fe88e4d3 three tests failed under the race detector, none of them for a data race:
   - `TestALargeCommitGetsNoVersionUnlessItsFoldLeavesRoomForDeleting` ran out of time, as in the run before, and then passed 3 of 3. Without the detector it takes the same CPU as at c8990491.
   - `TestALargeWriteThatCannotAskAgainIsAnsweredThoughItsReadingCrawls` timed out in its set-up, and then passed 6 of 6.

@@ -49,6 +49,10 @@ const (
 	takesShare     = "takes-share"
 	recoded        = "recoded"
 	replicasAgree  = "replicas-agree"
+	appended       = "appended"
+	labelled       = "labelled"
+	reviewed       = "reviewed"
+	limited        = "limited"
 )
 
 // Expiring starts the counts of namespaces whose versions expire, so that they make up for no lack in the others.

@@ -43,12 +43,17 @@ func (c *checker) checkOldest(show *Call) {
 }
 
 func (c *checker) checkDiff(call *Call) {
-	before, after := c.model[call.Version], c.model[call.To]
-	var want []client.Difference
+	c.count("diffs")
+	if want := differences(c.model[call.Version], c.model[call.To], call.Path); !slices.Equal(call.Differences, want) {
+		c.breach(trueHistory, "a diff is not that of its versions, which is the second line", call, want)
+	}
+}
+
+func differences(before, after tree, prefix string) (want []client.Difference) {
 	for _, path := range changed(before, after) {
 		difference := client.Difference{Path: path, Kind: "modified", SizeBefore: before[path].content.Size, SizeAfter: after[path].content.Size}
 		switch {
-		case !strings.HasPrefix(path, call.Path):
+		case !strings.HasPrefix(path, prefix):
 			continue
 		case !before.has(path):
 			difference.Kind = "added"
@@ -59,9 +64,7 @@ func (c *checker) checkDiff(call *Call) {
 		}
 		want = append(want, difference)
 	}
-	if c.count("diffs"); !slices.Equal(call.Differences, want) {
-		c.breach(trueHistory, "a diff is not that of its versions, which is the second line", call, want)
-	}
+	return want
 }
 
 // checkLog requires each version's own commit, newest first, as far back as was asked or is retained.
@@ -75,7 +78,7 @@ func (c *checker) checkLog(call *Call) {
 			}
 			next = entry.Version // Behind retention it goes on with the versions that are kept.
 		}
-		if next == 0 || entry != (File{Path: c.authors[next].message(), Version: next}) {
+		if next == 0 || entry != (File{Path: c.authors[next].description(), Version: next}) {
 			c.breach(trueHistory, fmt.Sprintf("a log does not show the commit of version %d", next), call)
 			return
 		}
@@ -182,7 +185,7 @@ func (c *checker) bytesAtRest(rest *Call) (sum uint64) {
 	}
 	for content, sheaf := range contents {
 		for member := 0; member == 0 || sheaf && member < sheafFiles; member++ {
-			for block := range slices.Chunk(content.member(member).Bytes(), blockSizeBytes) {
+			for _, block := range content.member(member).blocks() {
 				if hash := digest(block); !blocks[hash] {
 					blocks[hash], sum = true, sum+uint64(len(block))
 				}
@@ -199,7 +202,7 @@ func (c *checker) uploadedBytes(by time.Duration) (sum int64) {
 			continue
 		}
 		for _, change := range unbind(w.Changes) {
-			if change.Content == nil || w.Skip && change.Content.Size >= skippableBytes {
+			if change.Content == nil || change.appends() || w.Skip && change.Content.Size >= skippableBytes {
 				continue
 			}
 			if sum += change.Content.Size * 3 / 2; c.mayBeCopies(change.Content.Size) {

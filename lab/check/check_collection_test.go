@@ -27,7 +27,7 @@ func TestOnlyAcknowledgedUploadsThatLeftTheDisksMeetTheFloorOfCollection(t *test
 			s := newSequel()
 			s.Protection = "erasure"
 			upload := s.attemptAt(s.abandoned.Write + 1)
-			upload.Code, s.put(s.abandoned).Content = c.answer, &Content{5, fileBytes}
+			upload.Code, s.put(s.abandoned).Content = c.answer, &Content{Seed: 5, Size: fileBytes}
 			// The record's small files stay, so that they add nothing.
 			s.audit.Audit.ShardBytes, s.audit.Audit.GarbageBytes = c.namedBytes+smallUploadBytes, c.garbageBytes
 			s.record.Faults = []Fault{{Erased: 9, ErasedBytes: shardBytes}}

@@ -27,6 +27,7 @@ func (c *checker) checkErrors() {
 				c.count("S3 " + call.Kind + "s")
 			}
 		}
+		c.checkLimits(call)
 		if !c.mayAnswer(call) {
 			c.breach(trueErrors, "nothing that was done calls for this answer", call)
 		}
@@ -64,7 +65,9 @@ func (c *checker) mayAnswer(call *Call) bool {
 	case client.Conflict, client.Unknown:
 		return call.isWrite()
 	case CodeSendBytes:
-		return call.isWrite() && call.Gateway != "" && c.Writes[call.Write].Skip
+		return call.isWrite() && call.Gateway != "" && (c.Writes[call.Write].Skip || c.Writes[call.Write].appends())
+	case client.Denied:
+		return call.Beyond
 	case client.Invalid:
 		return call.isWrite() && (call.Stale || c.Writes[call.Write].StolenKey)
 	}

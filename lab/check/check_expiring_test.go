@@ -25,7 +25,7 @@ type sequel struct {
 func newSequel() *sequel {
 	s := &sequel{story: &story{History: &History{Name: "sequel", Protection: "auto", KeepVersions: 2, KeepFor: time.Second, Head: 4}}}
 	s.Snapshots, s.record = map[string]uint64{"paper": 1}, &Record{Namespaces: []*History{s.History}, Wiped: []string{"n1"}}
-	one, two, three, four := Content{1, 10}, Content{2, 20}, Content{3, 30}, Content{4, 40}
+	one, two, three, four := Content{Seed: 1, Size: 10}, Content{Seed: 2, Size: 20}, Content{Seed: 3, Size: 30}, Content{Seed: 4, Size: 40}
 	a1, b1, b2, a3, c3, x4 := File{"a", 1, 10}, File{"b", 1, 20}, File{"b", 2, 30}, File{"a", 3, 20}, File{"c", 3, 10}, File{"x/0", 4, 40}
 
 	s.first = s.write(Write{Changes: []Change{{Path: "a", Content: &one}, {Path: "b", Content: &two}}}, Call{Code: CodeOK, Version: 1})
@@ -72,7 +72,7 @@ func newSequel() *sequel {
 // begin returns the begin of a transaction at version 1 that has put one file.
 func (s *sequel) begin(ttl time.Duration, path string) *Call {
 	begin := s.write(Write{TTL: ttl}, Call{Code: CodeOK, Version: 1, Ref: "txn-" + path})
-	s.write(Write{In: begin.Write, Changes: []Change{{Path: path, Content: &Content{2, 20}}}}, Call{Code: CodeOK})
+	s.write(Write{In: begin.Write, Changes: []Change{{Path: path, Content: &Content{Seed: 2, Size: 20}}}}, Call{Code: CodeOK})
 	return begin
 }
 
@@ -91,7 +91,7 @@ func (s *sequel) resolved(side string, file File, content Content) {
 	s.lost.Version, s.lost.Files = 3, []File{{Path: "c", Version: 3}}
 	s.write(Write{In: s.losing.Write, End: endCommit, OnConflict: side}, Call{Code: CodeOK, Version: 5})
 	s.landed(s.losing)
-	for kept, content := range map[File]Content{{"a", 3, 20}: {2, 20}, {"b", 2, 30}: {3, 30}, {"c", 3, 10}: {1, 10}} {
+	for kept, content := range map[File]Content{{"a", 3, 20}: {Seed: 2, Size: 20}, {"b", 2, 30}: {Seed: 3, Size: 30}, {"c", 3, 10}: {Seed: 1, Size: 10}} {
 		s.read(Call{Final: true, Pin: 4, Version: 4}, kept, content)
 	}
 	s.read(Call{Final: true, Pin: 5, Version: 5}, file, content)
@@ -99,8 +99,8 @@ func (s *sequel) resolved(side string, file File, content Content) {
 
 func TestATrueRecordOfAResolvedConflictPasses(t *testing.T) {
 	ours, theirs := newSequel(), newSequel()
-	ours.resolved("ours", File{"c", 5, 20}, Content{2, 20})
-	theirs.resolved("theirs", File{"c", 3, 10}, Content{1, 10})
+	ours.resolved("ours", File{"c", 5, 20}, Content{Seed: 2, Size: 20})
+	theirs.resolved("theirs", File{"c", 3, 10}, Content{Seed: 1, Size: 10})
 	for _, breach := range slices.Concat(Check(ours.record, nil).Breaches, Check(theirs.record, nil).Breaches) {
 		t.Error(breach)
 	}
@@ -118,7 +118,7 @@ func TestTheirsMayMeetAConflictWhereItMovedAFile(t *testing.T) {
 // inArray has the commit of version 2 write an array's metadata, and the given transaction a chunk.
 func (s *sequel) inArray(begin *Call) {
 	w := s.Writes[s.winner.Write]
-	w.Changes = append(w.Changes, Change{Path: arrayMetadata, Content: &Content{3, 30}})
+	w.Changes = append(w.Changes, Change{Path: arrayMetadata, Content: &Content{Seed: 3, Size: 30}})
 	s.put(begin).Path = arrayFolder + "f0"
 }
 
@@ -180,7 +180,7 @@ func doctoredTransactions() map[string]doctoredSequel {
 		"a transaction deletes what it lacks":    {isolated, func(s *sequel) { s.put(s.abandoned).Content = nil }},
 		"a ref is used twice":                    {isolated, func(s *sequel) { s.losing.Ref = s.winning.Ref }},
 		"a write shows before its commit":        {wholeCommits, func(s *sequel) { s.fresh.Files = []File{{"a", 2, 20}} }},
-		"half of a transaction appears":          {wholeCommits, func(s *sequel) { s.read(Call{Version: 4}, File{"a", 1, 10}, Content{1, 10}) }},
+		"half of a transaction appears":          {wholeCommits, func(s *sequel) { s.read(Call{Version: 4}, File{"a", 1, 10}, Content{Seed: 1, Size: 10}) }},
 		"a transaction begins at an old version": {linearizable, func(s *sequel) { delay(s.abandoned, s.winner) }},
 		"the second committer wins too":          {firstCommitter, func(s *sequel) { s.lost.Code = codeLost; s.landed(s.losing) }},
 		"a transaction overwrites a commit":      {firstCommitter, func(s *sequel) { s.put(s.winning).Path = "b" }},
@@ -189,8 +189,8 @@ func doctoredTransactions() map[string]doctoredSequel {
 			s.landed(s.losing)
 		}},
 		"a transaction loses to no one": {firstCommitter, func(s *sequel) { s.put(s.losing).Path = "h" }},
-		"theirs overwrites a commit":    {wholeCommits, func(s *sequel) { s.resolved("theirs", File{"c", 5, 20}, Content{2, 20}) }},
-		"ours leaves a commit's file":   {wholeCommits, func(s *sequel) { s.resolved("ours", File{"c", 3, 10}, Content{1, 10}) }},
+		"theirs overwrites a commit":    {wholeCommits, func(s *sequel) { s.resolved("theirs", File{"c", 5, 20}, Content{Seed: 2, Size: 20}) }},
+		"ours leaves a commit's file":   {wholeCommits, func(s *sequel) { s.resolved("ours", File{"c", 3, 10}, Content{Seed: 1, Size: 10}) }},
 		"ours meets a conflict":         {firstCommitter, func(s *sequel) { s.Writes[s.lost.Write].OnConflict = "ours" }},
 		"theirs meets a conflict, and moved nothing": {firstCommitter, func(s *sequel) {
 			s.Writes[s.lost.Write].OnConflict, s.lost.Files = "theirs", []File{{Path: "c", Version: 3}}
@@ -204,15 +204,15 @@ func doctoredTransactions() map[string]doctoredSequel {
 			s.Writes[s.lost.Write].OnConflict, s.lost.Files = "theirs", []File{{Path: "c", Version: 3}}
 		}},
 		"a conflict lists a path that nobody contests": {firstCommitter, func(s *sequel) {
-			s.resolved("ours", File{"c", 5, 20}, Content{2, 20})
+			s.resolved("ours", File{"c", 5, 20}, Content{Seed: 2, Size: 20})
 			s.lost.Files = []File{{Path: "b", Version: 2}}
 		}},
 		"a commit that is told of a conflict has made the version that its repeat claims": {endedIsFinal, func(s *sequel) {
-			s.resolved("ours", File{"c", 5, 20}, Content{2, 20})
+			s.resolved("ours", File{"c", 5, 20}, Content{Seed: 2, Size: 20})
 			s.lost.Version, s.lost.Files = 5, []File{{Path: "c", Version: 5}}
 		}},
 		"a transaction that is said to be gone resolves a conflict": {endedIsFinal, func(s *sequel) {
-			s.resolved("ours", File{"c", 5, 20}, Content{2, 20})
+			s.resolved("ours", File{"c", 5, 20}, Content{Seed: 2, Size: 20})
 			s.lost.Code = "not_found"
 		}},
 		"a branch expires": {held, func(s *sequel) {

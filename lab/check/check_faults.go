@@ -143,7 +143,7 @@ func (c *checker) checkReceipts(stat *Call) {
 	}
 	w := c.authors[file.Version]
 	isNew := slices.ContainsFunc(w.Changes, func(change Change) bool {
-		return change.Path == file.Path && change.Content != nil && change.Content.Seed >= uniqueSeeds && change.Content.Size >= 100
+		return change.Path == file.Path && change.Content != nil && change.Content.Seed >= uniqueSeeds && change.Content.Size >= 100 && !change.appends()
 	})
 	for _, fault := range c.record.Faults {
 		if !isNew || !fault.Dead || c.attempts[w.ID][0].Start < fault.From || fault.Until < stat.End {

@@ -32,7 +32,7 @@ func (s *story) killAround(first, last *Call, nodes ...string) {
 
 // scribble makes a version 4 of new bytes, and looks at once where they lie.
 func (s *story) scribble() (put, stat *Call) {
-	content, file := Content{uniqueSeeds, 100}, File{"new", 4, 100}
+	content, file := Content{Seed: uniqueSeeds, Size: 100}, File{"new", 4, 100}
 	put = s.write(Write{Changes: []Change{{Path: file.Path, Content: &content}}}, Call{Code: CodeOK, Version: 4})
 	stat = s.call(Call{Kind: kindStat, Path: file.Path, Pin: 4, Code: CodeOK, Version: 4, Files: []File{file}, Blocks: []Block{{100, "3x", s.Replicas}}})
 	s.list(Call{Final: true, Pin: 4, Version: 4}, put, append(slices.Clone(s.listing.Files[:3]), file)...)

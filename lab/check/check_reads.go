@@ -24,7 +24,7 @@ func (c *checker) checkReads() {
 			c.checkWatch(call)
 			continue
 		}
-		if call.isWrite() || call.In != 0 || call.Kind == kindAudit || call.Code != CodeOK && call.Code != client.NotFound {
+		if call.isWrite() || call.In != 0 || call.Kind == kindAudit || call.Beyond || call.Code != CodeOK && call.Code != client.NotFound {
 			continue
 		}
 		// Only versions and snapshots that a client has already been told of are asked for.
@@ -63,6 +63,10 @@ func (c *checker) checkSuccess(call *Call) {
 		c.checkOldest(call)
 	case call.Kind == kindDiff:
 		c.checkDiff(call)
+	case call.Kind == kindLog && call.Label != "":
+		c.checkFilteredLog(call)
+	case call.Kind == kindLog && call.Limited:
+		c.checkFoldersLog(call)
 	case call.Kind == kindLog:
 		c.checkLog(call)
 	case call.Path != ledgerFolder:
@@ -100,9 +104,10 @@ func (c *checker) checkAnswer(call *Call, at tree, promise string) {
 	case call.Kind == kindRead && call.Digest != c.digestOf(span{content, call.Offset, call.Length}):
 		c.breach(rightBytes, "a read gave other bytes than were written", call)
 	case call.Tag != 0:
-		c.checkTag(call, c.digestOf(span{content: content}))
+		c.checkTag(call, fmt.Sprint(c.digestOf(span{content: content}), content.blockSizes()))
 	case call.Kind == kindStat:
 		c.checkBlocks(call)
+		c.checkCut(call, content)
 		c.checkReceipts(call)
 		c.checkStrength(call)
 	}

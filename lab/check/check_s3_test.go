@@ -10,7 +10,7 @@ type s3Story struct {
 
 func newS3Story() s3Story {
 	s := s3Story{story: newStory()}
-	content, latch := Content{4, 40}, File{latchPath, 4, 40}
+	content, latch := Content{Seed: 4, Size: 40}, File{latchPath, 4, 40}
 	take := Write{S3: true, Changes: []Change{{Path: latchPath, Content: &content, IfVersion: new(uint64)}}}
 	s.put, s.beaten = s.write(take, Call{S3: true, Code: CodeOK, Version: 4}), s.write(take, Call{S3: true, Code: "conflict"})
 	s.listed, s.Head = s.call(Call{S3: true, Kind: kindList, Code: CodeOK, Version: 4}), 4

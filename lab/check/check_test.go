@@ -24,7 +24,7 @@ type story struct {
 func newStory() *story {
 	s := &story{History: &History{Name: "story", Protection: "auto", Replicas: []string{"n1", "n2", "n3"}, Head: 3, Snapshots: map[string]uint64{"paper": 2}}}
 	s.record = &Record{Namespaces: []*History{s.History}, Zones: map[string]string{"n1": "x", "n2": "y", "n3": "z"}}
-	a, b, lock := Content{1, 10}, Content{2, 20}, Content{3, 30}
+	a, b, lock := Content{Seed: 1, Size: 10}, Content{Seed: 2, Size: 20}, Content{Seed: 3, Size: 30}
 	fileA, fileB, fileLock, fileC := File{"a", 1, 10}, File{"b", 1, 20}, File{"lock", 2, 30}, File{"c", 3, 20}
 	takeLock := []Change{{Path: "lock", Content: &lock, IfVersion: new(uint64)}}
 	putA := []Change{{Path: "a", Content: &b}}

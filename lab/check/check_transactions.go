@@ -266,12 +266,14 @@ func (c *checker) checkTransactions() {
 
 func (c *checker) checkReadIn(txn *transaction, call *Call) {
 	switch view := c.view(txn, call.Start); {
+	case call.Code == CodeOK && call.Kind == kindReview:
+		c.checkReview(txn, call, view)
 	case call.Code == CodeOK:
 		c.checkAnswer(call, view, isolated)
 		if !txn.begin.ReadOnly {
 			c.count("reads in transactions")
 		}
-	case call.Code == client.NotFound && (call.Kind == kindList || view.has(call.Path)) && !txn.mayHaveEnded(call.End):
+	case call.Code == client.NotFound && (!call.isOfFile() || view.has(call.Path)) && !txn.mayHaveEnded(call.End):
 		c.breach(held, "an open transaction did not find what it holds", txn.begin, call, txn.uses)
 	}
 }
@@ -283,6 +285,7 @@ func (c *checker) checkStaged(txn *transaction, w *Write) {
 		switch {
 		case call.Code == CodeOK && !finds:
 			c.breach(isolated, "a write succeeded although its transaction lacks a file that it needs", w, calls)
+		case w.Late && call.Code != CodeOK && txn.commit != nil && c.attempts[txn.commit.ID][0].Start < call.End: // The merge came first.
 		case call.Code == client.Conflict:
 			c.breach(trueErrors, "a write with no condition met a conflict within its transaction", w, calls)
 		case call.Code == client.NotFound && finds && !txn.mayHaveEnded(call.End) && !c.sourceMayHaveExpired(w, call.End):
@@ -306,6 +309,7 @@ func (c *checker) checkEnding(txn *transaction) {
 		case aborts && call.Code == client.Conflict && version == 0:
 			c.breach(trueErrors, "an abort was refused, but the transaction made no version", txn.begin, commits, txn.aborts)
 		case aborts:
+		case call.Code == client.Conflict && c.mayBeOutdated(txn, call):
 		case call.Code == client.Conflict && txn.commit.OnConflict != "" && !c.outlastsASide(txn, call):
 			c.breach(firstCommitter, "a transaction with no condition chose a side, and still met a conflict", txn.begin, commits)
 		case call.Code == client.Conflict && !c.hasRival(txn.commit, c.restsOn(txn.commit), txn.base, call.End):
@@ -317,6 +321,7 @@ func (c *checker) checkEnding(txn *transaction) {
 	if txn.lost != nil {
 		c.checkLoss(txn, version)
 	}
+	c.checkReviewedMerge(txn, commits, version)
 	c.countEnding(txn, commits, version)
 }
 

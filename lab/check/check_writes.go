@@ -59,12 +59,15 @@ func (c *checker) checkWrites() {
 		case w.Snapshot != "":
 			named[w.Snapshot] = append(named[w.Snapshot], calls)
 			c.checkSnapshot(w, calls)
+			c.checkSnapshotLabels(w)
 		case w.TTL != 0:
 			c.checkBegin(w, calls)
 		case w.isCommit():
 			c.checkCommit(w, calls)
 		}
-		if ack := calls.earliestAck(); ack != nil && ack.SkippedBytes > 0 {
+		if ack := calls.earliestAck(); ack != nil && w.appends() {
+			c.count(Appends)
+		} else if ack != nil && ack.SkippedBytes > 0 {
 			c.count("skipped uploads")
 		}
 		if w.Key != "" && c.made[id] != 0 {

@@ -32,6 +32,8 @@ type job struct {
 	transport http.RoundTripper
 	// viaClient makes the Go client the job's door. Either way, its resends may go through gateways.
 	viaClient bool
+	// limited says that its transport has a folder's access key.
+	limited bool
 	// client was made when roster was the newest.
 	client ClientDoor
 	roster *roster
@@ -64,6 +66,7 @@ func (r *Recorder) StartJobs(ctx context.Context, jobs Jobs) (stop func()) {
 	start(jobs.Sentries, (*job).runSentry)
 	start(jobs.Scribes, (*job).runScribe)
 	start(jobs.Strengtheners, (*job).runStrengthener)
+	start(jobs.Tenants, (*job).runTenant)
 	start(jobs.S3, (*job).runS3)
 	start(jobs.Subscribers, (*job).runSubscriber)
 	tell := sync.OnceFunc(func() { close(stopped) })
@@ -125,6 +128,10 @@ func (j *job) runPlain(ctx context.Context, stop <-chan struct{}) {
 			j.look(ctx)
 		case n < 150 && j.expires():
 			j.probeRetention(ctx)
+		case n >= 190 && j.load.LevelThree:
+			j.searchLog(ctx)
+		case n >= 170 && j.load.LevelThree:
+			j.appendSome(ctx, stop)
 		default:
 			j.readSomething(ctx)
 		}
@@ -149,6 +156,13 @@ func (j *job) door() Door {
 		return j.goClient()
 	}
 	return j.anyGateway()
+}
+
+func (j *job) doorFor(w *Write) Door {
+	if w.appends() {
+		return j.anyGateway()
+	}
+	return j.door()
 }
 
 // timeout bounds a call. Now and then a job walks away in the middle of one.
@@ -218,7 +232,9 @@ func (j *job) submit(ctx context.Context, draft Write) (ack *Call, failed bool) 
 	if draft.isCommit() && j.oneIn(2) {
 		draft.Key = fmt.Sprintf("key-%016x", j.random.Uint64())
 	}
-	w, d, kind := j.declare(draft), j.door(), kindWrite
+	draft.Limited = j.limited
+	w := j.declare(draft)
+	d, kind := j.doorFor(w), kindWrite
 	req := j.newRequest(w)
 	for range 1 + maxResends {
 		call := j.attempt(ctx, d, req, kind)
@@ -226,13 +242,13 @@ func (j *job) submit(ctx context.Context, draft Write) (ack *Call, failed bool) 
 			ack = call
 		}
 		failed = failed || call.Settled || d.gateway() == "" && ack == nil && !call.inDoubt()
-		decided := call.Code == CodeOK || call.Settled || call.Code == client.Conflict || call.Code == client.NotFound
+		decided := call.isAnswered() || call.Settled || call.Code == client.Denied
 		if decided && !j.oneIn(6) || d.gateway() == "" && w.Key == "" {
 			break
 		}
 		switch {
 		case d.gateway() == "" || w.Key != "" && j.oneIn(2):
-			d, kind, req = j.door(), kindWrite, j.newRequest(w)
+			d, kind, req = j.doorFor(w), kindWrite, j.newRequest(w)
 			if j.oneIn(3) {
 				d = j.anyGateway()
 			}
@@ -243,7 +259,11 @@ func (j *job) submit(ctx context.Context, draft Write) (ack *Call, failed bool) 
 		}
 	}
 	if ack != nil && w.Key != "" && j.oneIn(30) {
-		thief := j.declare(Write{Key: w.Key, StolenKey: true, Changes: []Change{{Path: j.drawPath(), Content: &Content{j.random.Uint64(), 99}}}})
+		put := Change{Path: j.drawPath(), Content: &Content{Seed: j.random.Uint64(), Size: 99}}
+		if j.limited {
+			put.Path = j.drawPathIn(tenantFolder)
+		}
+		thief := j.declare(Write{Key: w.Key, StolenKey: true, Limited: j.limited, Changes: []Change{put}})
 		j.attempt(ctx, j.door(), j.newRequest(thief), kindWrite)
 	}
 	return ack, failed
@@ -337,9 +357,9 @@ func (j *job) drawContent() *Content {
 	sizes := rand.New(rand.NewPCG(seed, 0))
 	switch n := sizes.IntN(100); {
 	case n < 2:
-		return &Content{seed, 0}
+		return &Content{Seed: seed, Size: 0}
 	case n < 3:
-		return &Content{seed, blockSizeBytes + sizes.Int64N(3*blockSizeBytes)}
+		return &Content{Seed: seed, Size: blockSizeBytes + sizes.Int64N(3*blockSizeBytes)}
 	}
-	return &Content{seed, 1 + sizes.Int64N(4<<10)}
+	return &Content{Seed: seed, Size: 1 + sizes.Int64N(4<<10)}
 }

@@ -19,7 +19,7 @@ const (
 // recurring returns a file that is large enough for its upload to be skipped. Some have two blocks.
 func recurring(seed uint64) *Content {
 	sizes := rand.New(rand.NewPCG(seed, 1))
-	return &Content{1<<32 + seed, skippableBytes + sizes.Int64N(skippableBytes) + blockSizeBytes*(sizes.Int64N(5)/4)}
+	return &Content{Seed: 1<<32 + seed, Size: skippableBytes + sizes.Int64N(skippableBytes) + blockSizeBytes*(sizes.Int64N(5)/4)}
 }
 
 // probeRetention asks about versions near the edge of retention.

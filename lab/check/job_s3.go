@@ -50,7 +50,7 @@ func (j *job) writeByS3(ctx context.Context, draft Write) *Call {
 // raceForLatch replaces it if it is as it was read, and waits in between so that another job may come first.
 func (j *job) raceForLatch(ctx context.Context) {
 	seen := j.viewByS3(ctx, Call{Path: latchPath})
-	put := Change{Path: latchPath, Content: &Content{j.random.Uint64() | uniqueSeeds, 16 + j.random.Int64N(4<<10)}, IfVersion: new(uint64(0))}
+	put := Change{Path: latchPath, Content: &Content{Seed: j.random.Uint64() | uniqueSeeds, Size: 16 + j.random.Int64N(4<<10)}, IfVersion: new(uint64(0))}
 	var etag string
 	switch {
 	case seen.Code == CodeOK && j.oneIn(4):

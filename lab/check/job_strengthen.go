@@ -28,7 +28,7 @@ func (j *job) runStrengthener(ctx context.Context, stop <-chan struct{}) {
 	for j.rest(stop, j.load.Rest) {
 		files := make([]Change, strengthenedFiles)
 		for i := range files {
-			files[i] = Change{Path: fmt.Sprintf("d%d/s%d", i%folders, i/folders), Content: &Content{j.random.Uint64(), strengthenedBytes}}
+			files[i] = Change{Path: fmt.Sprintf("d%d/s%d", i%folders, i/folders), Content: &Content{Seed: j.random.Uint64(), Size: strengthenedBytes}}
 		}
 		if !put("", files...) {
 			continue

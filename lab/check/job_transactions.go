@@ -32,6 +32,8 @@ type open struct {
 	spoiled atomic.Bool
 	// onConflict, if set, is how it commits again after it has lost.
 	onConflict client.Resolution
+	// state is that of its review, if it has had one.
+	state string
 }
 
 // begin returns nil if it was not acknowledged. A transaction that takes writes is signed at once.
@@ -101,7 +103,7 @@ func (j *job) finish(ctx context.Context, txn *open) {
 
 // commit reports whether it was acknowledged. One that has lost is still open, so it is read, and may be committed again.
 func (j *job) commit(ctx context.Context, txn *open) bool {
-	w := Write{In: txn.id, Ref: txn.ref, End: endCommit}
+	w := Write{In: txn.id, Ref: txn.ref, End: endCommit, IfState: txn.state}
 	ack, failed := j.submit(ctx, w)
 	if ack == nil && failed && txn.onConflict != "" && j.hasLost(txn) {
 		j.view(ctx, txn.at(""))
@@ -162,7 +164,11 @@ func (j *job) runTransactions(ctx context.Context, stop <-chan struct{}) {
 		if ttl == shortTTL && j.oneIn(2) {
 			j.rest(stop, 3*shortTTL/2)
 		}
-		j.finish(ctx, txn)
+		if j.load.LevelThree && begin.Branch != "" && !txn.spoiled.Load() && !j.oneIn(4) {
+			j.mergeReviewed(ctx, txn)
+		} else {
+			j.finish(ctx, txn)
+		}
 	}
 }
 
@@ -192,6 +198,11 @@ func (j *job) workIn(ctx context.Context, txn *open, folder string) {
 		{{Path: folder}, {Path: a, Content: j.drawContent()}},
 	}
 	j.stage(ctx, txn, choices[j.random.IntN(len(choices))]...)
+	if j.load.LevelThree && !txn.spoiled.Load() && j.oneIn(3) {
+		if change, _, ok := j.appendTo(ctx, txn.at(a)); ok {
+			j.stage(ctx, txn, change)
+		}
+	}
 	for _, path := range []string{a, []string{b, folder}[j.random.IntN(2)]} {
 		if !txn.spoiled.Load() {
 			j.view(ctx, txn.at(path))
@@ -204,7 +215,7 @@ func (j *job) runSheaves(ctx context.Context, stop <-chan struct{}) {
 	for j.rest(stop, 20*j.load.Rest) {
 		names := j.random.Perm(3)
 		a, b := fmt.Sprint(sheafFolder, names[0]), fmt.Sprint(sheafFolder, names[1])
-		put := Change{Path: a, Content: &Content{j.random.Uint64(), 16 + j.random.Int64N(200)}}
+		put := Change{Path: a, Content: &Content{Seed: j.random.Uint64(), Size: 16 + j.random.Int64N(200)}}
 		change := []Change{put, put, {Path: a, From: b, Move: true}, {Path: a}}[j.random.IntN(4)]
 		switch n := j.random.IntN(6); {
 		case n < 3:

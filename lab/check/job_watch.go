@@ -42,7 +42,7 @@ func (j *job) runScribe(ctx context.Context, stop <-chan struct{}) {
 	var sent []request
 	for j.rest(stop, max(2*j.load.Rest, 4*watcherRest)) {
 		ctx, cancel := context.WithTimeout(ctx, 2*rawTimeout)
-		put := Change{Path: j.drawPath(), Content: &Content{j.random.Uint64() | uniqueSeeds, 100 + j.random.Int64N(4<<10)}}
+		put := Change{Path: j.drawPath(), Content: &Content{Seed: j.random.Uint64() | uniqueSeeds, Size: 100 + j.random.Int64N(4<<10)}}
 		req := j.newRequest(j.declare(Write{Changes: []Change{put}}))
 		if call := j.send(ctx, j.anyGateway(), req, Call{Kind: kindWrite}); call.Code == CodeOK {
 			j.Stat(ctx, j.goClient(), Call{Path: put.Path, Pin: call.Version})

@@ -17,12 +17,12 @@ func (ClientDoor) gateway() string { return "" }
 
 func (d ClientDoor) write(ctx context.Context, namespace string, w *Write, _ *varvepb.RequestId, call *Call) (err error) {
 	var outcome client.Outcome
-	options := client.PublishOptions{Key: w.Key, IfHead: w.IfHead, Message: w.message(), SkipKnown: w.Skip, Protection: w.Protection}
+	options := client.PublishOptions{Key: w.Key, IfHead: w.IfHead, Message: w.message(), SkipKnown: w.Skip, Protection: w.Protection, Labels: w.labels()}
 	switch txn := d.Transaction(namespace, w.Ref); {
 	case w.Remove:
 		err = d.DeleteSnapshot(ctx, namespace, w.Snapshot)
 	case w.Snapshot != "":
-		outcome, err = d.CreateFolderSnapshot(ctx, client.Address{Namespace: namespace, Ref: versionRef(w.Of), Path: folderOf(w.Snapshot)}, w.Snapshot)
+		outcome, err = d.CreateLabelledSnapshot(ctx, client.Address{Namespace: namespace, Ref: versionRef(w.Of), Path: folderOf(w.Snapshot)}, w.Snapshot, w.labels())
 	case w.TTL != 0:
 		if txn, err = d.Begin(ctx, namespace, client.BeginOptions{TTL: w.sentTTL(), Branch: w.Branch, ReadOnly: w.ReadOnly, Ref: versionRef(w.Of)}); err == nil {
 			outcome.Version, call.Ref = txn.Base, txn.Ref
@@ -30,7 +30,7 @@ func (d ClientDoor) write(ctx context.Context, namespace string, w *Write, _ *va
 	case w.End == endAbort:
 		err = txn.Abort(ctx)
 	case w.End == endCommit:
-		options.OnConflict = client.Resolution(w.OnConflict)
+		options.OnConflict, options.IfState = client.Resolution(w.OnConflict), w.IfState
 		outcome, err = txn.Commit(ctx, options)
 	case w.In != 0:
 		outcome, err = txn.Publish(ctx, libraryChanges(w), options)
@@ -127,14 +127,18 @@ func (d ClientDoor) diff(ctx context.Context, from client.Address, call *Call) e
 	return nil
 }
 
-// log records each entry as a File whose path is the message.
+// log records each entry as a File whose path is the message and the labels.
 func (d ClientDoor) log(ctx context.Context, of client.Address, call *Call) error {
 	call.Version = call.Pin
-	for entry, err := range d.Log(ctx, of, client.LogOptions{Limit: logEntries}) {
+	options := client.LogOptions{Limit: logEntries}
+	if call.Label != "" {
+		options.Labels = []string{call.Label}
+	}
+	for entry, err := range d.Log(ctx, of, options) {
 		if err != nil {
 			return err
 		}
-		call.Files = append(call.Files, File{Path: entry.Message, Version: entry.Version})
+		call.Files = append(call.Files, File{Path: describe(entry.Message, entry.Labels), Version: entry.Version})
 	}
 	return nil
 }

@@ -29,6 +29,8 @@ type NamespaceLoad struct {
 	KeepFor      time.Duration
 	// Thins also keeps the last version of each hour, and has some of its pins keep only one folder. It needs level 3.
 	Thins bool
+	// LevelThree has its jobs also append, give labels, and review branches before they merge them.
+	LevelThree bool
 	// QuotaBytes, if set, needs a namespace that keeps every version. StagedBytes lowers its cap, which jobs may still go beyond.
 	QuotaBytes, StagedBytes uint64
 	Jobs                    Jobs
@@ -56,6 +58,8 @@ type Jobs struct {
 	Scribes int
 	// Strengtheners put files as copies and again as stripes, and ask where they lie.
 	Strengtheners int
+	// Tenants have an access key for one folder. They need versions that expire, and level 3, and do nothing in a cluster without a token.
+	Tenants int
 	// S3 jobs use that door: they put, also in parts and on conditions, read and list, and write into transactions.
 	S3 int
 }
@@ -93,8 +97,8 @@ func Heavy(hotNamespaces, jobsEach int, callsPerSecond float64) Load {
 
 func mixed(plain int, lastingRest, expiringRest time.Duration) Load {
 	lasting := Jobs{Plain: plain, Watchers: 1, Sentries: 1, Subscribers: 1, Scribes: 1, S3: 2}
-	brief := Jobs{Plain: plain, Transactions: plain / 2, Pins: plain / 2, Sheaves: 1, Sentries: 1, Subscribers: 1, Scribes: 1, S3: 1}
-	return Load{Namespaces: []NamespaceLoad{
+	brief := Jobs{Plain: plain, Transactions: plain / 2, Pins: plain / 2, Sheaves: 1, Sentries: 1, Subscribers: 1, Scribes: 1, S3: 1, Tenants: 1}
+	load := Load{Namespaces: []NamespaceLoad{
 		{Name: "busy", Protection: "auto", Rest: lastingRest, Jobs: lasting},
 		{Name: "striped", Protection: "erasure", Rest: lastingRest, Jobs: lasting},
 		{Name: "copied", Protection: "replicated", Rest: lastingRest, Jobs: lasting},
@@ -103,6 +107,10 @@ func mixed(plain int, lastingRest, expiringRest time.Duration) Load {
 		{Name: "aged", Protection: "erasure", KeepVersions: 2, KeepFor: 700 * time.Millisecond, Rest: expiringRest, Jobs: brief},
 		{Name: "thinned", Protection: "erasure", KeepVersions: 2, KeepFor: 700 * time.Millisecond, Thins: true, Rest: expiringRest, Jobs: brief},
 	}}
+	for i := range load.Namespaces {
+		load.Namespaces[i].LevelThree = true
+	}
+	return load
 }
 
 // fitted fills in what is unset, for a cluster of so many nodes.
@@ -115,8 +123,8 @@ func (l Load) fitted(nodes int) (Load, error) {
 	}
 	fitted := Load{Copies: cmp.Or(l.Copies, 3), Stripe: cmp.Or(l.Stripe, stripe), CallsPerSecond: l.CallsPerSecond}
 	for _, n := range l.Namespaces {
-		if n.KeepVersions == 0 && n.Jobs.Transactions+n.Jobs.Pins+n.Jobs.Sheaves > 0 {
-			return l, fmt.Errorf("%s keeps every version, so it can have no jobs for transactions, pins or sheaves", n.Name)
+		if n.KeepVersions == 0 && n.Jobs.Transactions+n.Jobs.Pins+n.Jobs.Sheaves+n.Jobs.Tenants > 0 {
+			return l, fmt.Errorf("%s keeps every version, so it can have no jobs for transactions, pins, sheaves or tenants", n.Name)
 		}
 		n.Rest, n.CiteEvery = cmp.Or(n.Rest, meanRest), cmp.Or(n.CiteEvery, 100)
 		if n.Replicas == 0 || nodes < 7 {

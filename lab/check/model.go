@@ -3,6 +3,7 @@ package check
 import (
 	"bytes"
 	"maps"
+	"slices"
 	"strings"
 )
 
@@ -107,8 +108,9 @@ func (t tree) has(path string) bool {
 	return ok
 }
 
+// equals goes by the blocks too, as ETags, diffs and restores do.
 func (c Content) equals(other Content) bool {
-	return c == other || c.Size == other.Size && bytes.Equal(c.Bytes(), other.Bytes())
+	return c == other || slices.Equal(c.blockSizes(), other.blockSizes()) && bytes.Equal(c.Bytes(), other.Bytes())
 }
 
 func isFolder(path string) bool { return strings.HasSuffix(path, "/") }

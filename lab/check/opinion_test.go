@@ -20,7 +20,7 @@ func newCrowd() (s *story, reads []*Call) {
 	}
 	s.now = time.Minute
 	for version := uint64(1); version <= s.Head; version++ {
-		content := Content{version, int64(version)}
+		content := Content{Seed: version, Size: int64(version)}
 		file := File{"d0/f0", version, content.Size}
 		put := widen(s.write(Write{Changes: []Change{{Path: file.Path, Content: &content}}}, Call{Code: CodeOK, Version: version}))
 		reads = append(reads, widen(s.read(Call{Version: version}, file, content)))

@@ -18,6 +18,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidewater-imaging/varve/client"
+	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
@@ -52,18 +53,19 @@ func (d rawDoor) write(ctx context.Context, namespace string, w *Write, id *varv
 	case w.End == endAbort:
 		err = d.method(ctx, "AbortTransaction", &varvepb.TransactionRequest{Namespace: namespace, Transaction: w.Ref}, &varvepb.AbortTransactionResponse{})
 	case w.End == endCommit:
-		end := &varvepb.CommitTransactionRequest{Namespace: namespace, Transaction: w.Ref, Options: commit.Options, OnConflict: w.OnConflict}
+		end := &varvepb.CommitTransactionRequest{Namespace: namespace, Transaction: w.Ref, Options: commit.Options, OnConflict: w.OnConflict, IfState: w.IfState}
 		err = d.method(ctx, "CommitTransaction", end, &outcome)
 	case w.Snapshot != "":
 		create := &varvepb.CreateSnapshotRequest{Namespace: namespace, Name: w.Snapshot, Ref: versionRef(w.Of), Folder: folderOf(w.Snapshot), RequestId: id}
+		create.Labels = commit.Options.Labels
 		err = d.method(ctx, "CreateSnapshot", create, &outcome)
-	case call.Request%2 == 0 && proto.Size(commit) < inlineBytes:
+	case call.Request%2 == 0 && proto.Size(commit) < inlineBytes && !w.appends():
 		err = d.method(ctx, "Commit", commit, &outcome)
 	default:
 		if w.In != 0 {
 			namespace += "@" + w.Ref
 		}
-		body, skippedBytes := publishBody(commit, w.Skip)
+		body, skippedBytes := publishBody(commit, w)
 		call.SkippedBytes = skippedBytes
 		var reply []byte
 		if reply, _, err = d.exchange(ctx, http.MethodPost, "publish/"+namespace, body, "Content-Type", varvepb.ContentType); err == nil {
@@ -161,7 +163,7 @@ func (d rawDoor) exchange(ctx context.Context, method, path string, body []byte,
 func commitRequest(namespace string, w *Write, id *varvepb.RequestId) *varvepb.CommitRequest {
 	request := &varvepb.CommitRequest{
 		Namespace:   namespace,
-		Options:     &varvepb.CommitOptions{RequestId: id, IdempotencyKey: w.Key, IfHead: w.IfHead, Message: w.message()},
+		Options:     &varvepb.CommitOptions{RequestId: id, IdempotencyKey: w.Key, IfHead: w.IfHead, Message: w.message(), Labels: names.JoinLabels(w.labels())},
 		Transaction: w.Ref,
 	}
 	if path := w.signsAt(); path != "" {
@@ -171,7 +173,7 @@ func commitRequest(namespace string, w *Write, id *varvepb.RequestId) *varvepb.C
 		sent := &varvepb.Change{Path: change.Path, Recursive: isFolder(change.Path), IfVersion: change.IfVersion}
 		switch {
 		case change.Content != nil:
-			sent.Op = &varvepb.Change_Put{Put: &varvepb.Put{Content: change.Content.Bytes()}}
+			sent.Op = &varvepb.Change_Put{Put: &varvepb.Put{Content: change.Content.Bytes(), Appends: change.appends()}}
 		case change.Restore:
 			sent.Op = &varvepb.Change_Restore{Restore: &varvepb.Restore{FromRef: versionRef(change.FromVersion)}}
 		case change.From != "":
@@ -186,7 +188,7 @@ func commitRequest(namespace string, w *Write, id *varvepb.RequestId) *varvepb.C
 
 // publishBody moves the request's inline bytes into the parts of a publish. To skip, it claims without asking that
 // the namespace has every large file's blocks, which is as stale as a hint can be.
-func publishBody(request *varvepb.CommitRequest, skip bool) (body []byte, skippedBytes int64) {
+func publishBody(request *varvepb.CommitRequest, w *Write) (body []byte, skippedBytes int64) {
 	add := func(part *varvepb.PublishPart) {
 		encoded, _ := proto.Marshal(part) // It fails only for a string that is not UTF-8.
 		body = append(binary.AppendUvarint(body, uint64(len(encoded))), encoded...)
@@ -198,12 +200,16 @@ func publishBody(request *varvepb.CommitRequest, skip bool) (body []byte, skippe
 			put.Content = nil
 		}
 		add(&varvepb.PublishPart{Part: &varvepb.PublishPart_Change{Change: change}})
-		if skip && len(data) >= skippableBytes {
-			for block := range slices.Chunk(data, blockSizeBytes) {
-				known := &varvepb.Block{Sha256: fmt.Sprintf("%x", sha256.Sum256(block)), Size: uint64(len(block))}
-				add(&varvepb.PublishPart{Part: &varvepb.PublishPart_Known{Known: known}})
-			}
-			data, skippedBytes = nil, skippedBytes+int64(len(data))
+		var named []int64
+		if put.GetAppends() {
+			named = w.Changes[slices.IndexFunc(w.Changes, func(c Change) bool { return c.Path == change.Path })].Content.keptSizes()
+		} else if w.Skip && len(data) >= skippableBytes {
+			named = Content{Size: int64(len(data))}.blockSizes()
+		}
+		for _, size := range named {
+			known := &varvepb.Block{Sha256: fmt.Sprintf("%x", sha256.Sum256(data[:size])), Size: uint64(size)}
+			add(&varvepb.PublishPart{Part: &varvepb.PublishPart_Known{Known: known}})
+			data, skippedBytes = data[size:], skippedBytes+size
 		}
 		if len(data) > 0 {
 			add(&varvepb.PublishPart{Part: &varvepb.PublishPart_DataBytes{DataBytes: uint64(len(data))}})

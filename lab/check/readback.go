@@ -139,6 +139,7 @@ func (r *Recorder) ReadBack(ctx context.Context, doors []ClientDoor) error {
 		return err
 	}
 	r.Head, r.Snapshots = namespace.Head, map[string]uint64{}
+	r.noteLabels(snapshots)
 	places, err := r.readThinned(ctx, doors[0])
 	if err != nil {
 		return err

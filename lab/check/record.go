@@ -148,6 +148,8 @@ type History struct {
 	// Head and Snapshots are what the namespace held once all had ended. The calls marked Final read them back.
 	Head      uint64
 	Snapshots map[string]uint64
+	// Labels are those of the snapshots that have any.
+	Labels map[string]map[string]string `json:",omitempty"`
 	// Unread is what cut the read-back short.
 	Unread string `json:",omitempty"`
 }
@@ -193,6 +195,14 @@ type Write struct {
 	Ref, End string `json:",omitempty"`
 	// OnConflict is for a commit that follows one which lost.
 	OnConflict string `json:",omitempty"`
+	// IfState is that of the review which a merge follows. Late is a write to the branch after that review.
+	IfState string `json:",omitempty"`
+	Late    bool   `json:",omitempty"`
+
+	// Labelled gives a commit or a snapshot labels.
+	Labelled bool `json:",omitempty"`
+	// Limited is sent with a folder's access key, and Beyond says that this does not allow it.
+	Limited, Beyond bool `json:",omitempty"`
 
 	// S3 goes through that door, once, and signs the file that it puts. IfMatch is the ETag of the version in its condition.
 	S3, Multipart bool   `json:",omitempty"`
@@ -234,6 +244,10 @@ type Call struct {
 	// Member is the file to read, if Path is a sheaf. A diff goes from the snapshot or Pin to version To.
 	Member int    `json:",omitempty"`
 	To     uint64 `json:",omitempty"`
+	// Label filters a log.
+	Label string `json:",omitempty"`
+	// Limited and Beyond are as in a Write.
+	Limited, Beyond bool `json:",omitempty"`
 
 	Code    string
 	Message string `json:",omitempty"`
@@ -248,6 +262,8 @@ type Call struct {
 	Tag uint64 `json:",omitempty"`
 	// Signature is the content type, in a listing, of the file that signs the version.
 	Signature string `json:",omitempty"`
+	// State is that of a review, whose Version is the branch's base, and whose Files are its conflicts.
+	State string `json:",omitempty"`
 	// etag is the one that an S3 read was given.
 	etag string
 	// Reached is the version that a listing was on when it failed.
@@ -290,6 +306,8 @@ const uniqueSeeds = 1 << 48
 type Content struct {
 	Seed uint64
 	Size int64
+	// Kept has the sizes, with spaces between them, of the first blocks, which an append names and does not send.
+	Kept string `json:",omitempty"`
 }
 
 // Bytes makes them.

@@ -36,6 +36,8 @@ type Recorder struct {
 	// loggedAtEpoch estimates the namespace's logged time, for the births of request IDs.
 	loggedAtEpoch    atomic.Int64
 	requests, probes atomic.Int64
+	// tenant has the access key for one folder, if there is one.
+	tenant client.Config
 
 	mu sync.Mutex
 	*History
@@ -108,7 +110,7 @@ func (r *Recorder) Probe(ctx context.Context, expect string, doors ...Door) bool
 	var probes sync.WaitGroup
 	calls := make([]*Call, 2*len(doors))
 	for i, d := range doors {
-		content := Content{(r.salt + uint64(r.probes.Add(1))) | uniqueSeeds, 100}
+		content := Content{Seed: (r.salt + uint64(r.probes.Add(1))) | uniqueSeeds, Size: 100}
 		probes.Go(func() { calls[2*i] = r.Put(ctx, d, "probe", content, expect) })
 		probes.Go(func() { calls[2*i+1] = r.List(ctx, d, 0, Call{Expect: expect}) })
 	}
@@ -131,6 +133,7 @@ func (r *Recorder) declare(w Write) *Write {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	w.ID, w.Ledger = len(r.Writes), r.expires()
+	w.Labelled = r.load.LevelThree && !w.S3 && (w.Snapshot != "" || w.isCommit() && w.ID%2 == 0)
 	r.Writes = append(r.Writes, &w)
 	return &w
 }
@@ -145,6 +148,7 @@ func (r *Recorder) newRequest(w *Write) request {
 // send makes one call for the request, of the kind that call names.
 func (r *Recorder) send(ctx context.Context, d Door, req request, call Call) *Call {
 	call.Write, call.Request = req.write.ID, req.number
+	call.Limited, call.Beyond = req.write.Limited, req.write.Beyond
 	return r.record(d, &call, func() error { return d.write(ctx, r.Name, req.write, req.id, &call) })
 }
 
@@ -169,7 +173,9 @@ func (r *Recorder) List(ctx context.Context, d Door, pageSize int, call Call) *C
 // ask makes a call that only the Go client is used for.
 func (r *Recorder) ask(ctx context.Context, d ClientDoor, kind string, call Call) *Call {
 	call.Kind = kind
-	method := map[string]func(context.Context, client.Address, *Call) error{kindDiff: d.diff, kindLog: d.log, kindShow: d.show, kindAudit: d.audit}[kind]
+	method := map[string]func(context.Context, client.Address, *Call) error{
+		kindDiff: d.diff, kindLog: d.log, kindShow: d.show, kindAudit: d.audit, kindReview: d.review,
+	}[kind]
 	return r.record(d, &call, func() error { return method(ctx, r.address(call), &call) })
 }
 

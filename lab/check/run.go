@@ -157,10 +157,15 @@ func (r *Run) create(ctx context.Context, load Load, n NamespaceLoad) error {
 	h.Replicas = created.Replicas
 	rec := &Recorder{run: r, load: n, NamespaceID: created.ID, salt: random.Uint64(), History: h}
 	r.recorders, r.record.Namespaces = append(r.recorders, rec), append(r.record.Namespaces, h)
-	files := []Change{{Path: "d0/f0", Content: &Content{random.Uint64(), 1000}}, {Path: "d0/f1", Content: &Content{random.Uint64(), 2 * blockSizeBytes}}}
+	files := []Change{{Path: "d0/f0", Content: &Content{Seed: random.Uint64(), Size: 1000}}, {Path: "d0/f1", Content: &Content{Seed: random.Uint64(), Size: 2 * blockSizeBytes}}}
 	for _, w := range []Write{{Changes: files}, {Snapshot: FirstSnapshot}} {
 		if call := rec.send(ctx, d, rec.newRequest(rec.declare(w)), Call{Kind: kindWrite}); call.Code != CodeOK {
 			return fmt.Errorf("%s", call.Message)
+		}
+	}
+	if n.Jobs.Tenants > 0 && r.config.Credentials.AccessKey != "" {
+		if err := rec.admitTenant(ctx, d); err != nil {
+			return err
 		}
 	}
 	_, err = rec.Locate(ctx)

@@ -17,7 +17,10 @@ func isSheaf(path string) bool { return strings.HasPrefix(path, sheafFolder) && 
 func memberPath(sheaf string, member int) string { return fmt.Sprintf("%s/%04d", sheaf, member) }
 
 // member returns the content of one file of a sheaf. For any other file, that is member 0.
-func (c Content) member(member int) Content { return Content{c.Seed + uint64(member), c.Size} }
+func (c Content) member(member int) Content {
+	c.Seed += uint64(member)
+	return c
+}
 
 // unbind returns the changes as they are sent.
 func unbind(changes []Change) (sent []Change) {

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/tidewater-imaging/varve/client"
+	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
@@ -37,7 +38,7 @@ func (j *job) runSubscriber(ctx context.Context, stop <-chan struct{}) {
 		}
 		call.Version = page.Reached
 		for _, version := range page.Versions {
-			call.Files = append(call.Files, File{Path: version.Entry.GetMessage(), Version: version.Entry.GetVersion()})
+			call.Files = append(call.Files, File{Path: describe(version.Entry.GetMessage(), names.SplitLabels(version.Entry.GetLabels())), Version: version.Entry.GetVersion()})
 		}
 		j.conclude(call, err)
 		switch call.Code {
@@ -68,7 +69,7 @@ func (c *checker) checkWatch(call *Call) {
 func (c *checker) checkWatched(call *Call) {
 	given := call.Files
 	for version := call.Pin + 1; version <= call.Version; version++ {
-		isGiven := len(given) > 0 && given[0] == File{Path: c.authors[version].message(), Version: version}
+		isGiven := len(given) > 0 && given[0] == File{Path: c.authors[version].description(), Version: version}
 		if isGiven {
 			given = given[1:]
 			c.count(VersionsWatched)

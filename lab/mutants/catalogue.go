@@ -36,6 +36,8 @@ func catalogue() []mutant {
 		forgetOutcome(),        // 9
 		neighboursResult(),     // 9
 		spareBeyondQuota(),     // 10
+		// These break a feature's promise.
+		mergeIgnoresItsState(), logIgnoresItsLabels(), folderShownOthersMessages(),
 	}
 }
 

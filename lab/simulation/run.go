@@ -59,7 +59,9 @@ func (s *site) run(ctx context.Context, seed uint64) Result {
 		for _, name := range []string{check.VersionsKept, check.PartsRead} {
 			result.Counts[name] = verdict.Counts[check.Expiring+name]
 		}
-		for _, name := range []string{"versions", check.VersionsWatched} {
+		for _, name := range []string{
+			"versions", check.VersionsWatched, check.Appends, check.LabelsRead, check.ReviewsMerged, check.ReviewsOutdated, check.TenantsServed, check.TenantsDenied,
+		} {
 			result.Counts[name] = verdict.Counts[name] + verdict.Counts[check.Expiring+name]
 		}
 		result.Breaches = verdict.Breaches

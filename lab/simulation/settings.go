@@ -24,6 +24,8 @@ type settings struct {
 	YieldOneIn  int
 	Node        node.Config
 	Load        check.Load
+	// Secured gives the cluster a token, and so TLS between its nodes, and access keys.
+	Secured bool
 	// Delay passes before the cluster starts. The simulated clock begins at 23:00.
 	Delay time.Duration
 }
@@ -64,6 +66,9 @@ func drawSettings(seed uint64) settings {
 	if seed%thinnedOneIn == 2 && seed < firstDisaster {
 		s.thin(r)
 	}
+	if seed%securedOneIn == 3 && seed < firstDisaster {
+		s.addTenants()
+	}
 	if seed >= firstDisaster {
 		s.fitForDisaster()
 	}
@@ -91,6 +96,18 @@ func (s *settings) thin(r *rand.Rand) {
 	s.Delay = time.Hour - time.Duration(10+r.IntN(20))*time.Second
 }
 
+// securedOneIn seeds have a token, and a job whose access key opens one folder.
+const securedOneIn = 5
+
+func (s *settings) addTenants() {
+	s.Secured = true
+	for i, ns := range s.Load.Namespaces {
+		if ns.Jobs.Transactions > 0 {
+			s.Load.Namespaces[i].Jobs.Tenants = 1
+		}
+	}
+}
+
 // addLimits adds a namespace that reaches its quota, and gives the others so small a cap that their larger jobs go beyond it.
 func (s *settings) addLimits(r *rand.Rand) {
 	for i := range s.Load.Namespaces {
@@ -105,7 +122,7 @@ func drawLoad(r *rand.Rand) check.Load {
 	for i := range load.Namespaces {
 		ns := &load.Namespaces[i]
 		ns.Replicas, ns.Rest = oneOf[uint32](r, 3, 3, 3, 5), oneOf(r, ns.Rest, ns.Rest, ns.Rest/3)
-		ns.Jobs.Watchers = oneOf(r, 0, 0, 1)
+		ns.Jobs.Watchers, ns.LevelThree = oneOf(r, 0, 0, 1), true
 		if ns.KeepVersions > 0 {
 			ns.Protection, ns.KeepVersions = oneOf(r, "erasure", "auto", "auto", "replicated"), oneOf[uint64](r, 1, 3, 10)
 			ns.Jobs.Sheaves = oneOf(r, 0, 0, 0, 0, 0, 0, 0, 1)

@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tidewater-imaging/varve/client"
+	"github.com/tidewater-imaging/varve/internal/base/trust"
 	"github.com/tidewater-imaging/varve/lab/faults"
 	"github.com/tidewater-imaging/varve/lab/rig"
 	"github.com/tidewater-imaging/varve/lab/simulation/disk"
@@ -37,7 +38,11 @@ type site struct {
 	log       *slog.Logger
 	trace     trace
 	network   *network.Network
-	transport *http.Transport
+	clients   *network.Host
+	transport http.RoundTripper
+	// founder reaches the nodes with the token, if there is one, and admin is then the access key that transport adds.
+	founder   http.RoundTripper
+	admin     client.Config
 	machines  []*machine
 	wires     map[[2]string]*rig.Wire
 	processes int
@@ -55,17 +60,38 @@ func newSite(kernel Kernel, settings settings, log *slog.Logger) *site {
 		kernel: kernel, settings: settings, log: log, trace: trace{began: time.Now()}, wires: map[[2]string]*rig.Wire{}, processes: labProcess,
 	}
 	s.network = network.New(s.carry, settings.BufferBytes)
-	clients := s.network.Add(clientsAddress)
+	s.clients = s.network.Add(clientsAddress)
 	// Apart from the dialler, this is the transport that a client makes for itself.
 	s.transport = &http.Transport{
-		DialContext:        func(ctx context.Context, _, to string) (net.Conn, error) { return clients.Dial(ctx, to) },
+		DialContext:        func(ctx context.Context, _, to string) (net.Conn, error) { return s.clients.Dial(ctx, to) },
 		DisableCompression: true, MaxIdleConnsPerHost: 64, IdleConnTimeout: 50 * time.Second, ExpectContinueTimeout: time.Hour,
 	}
+	s.founder = s.transport
 	return s
+}
+
+// secure leaves the clients without TLS, which would only make a seed dearer.
+func (s *site) secure() error {
+	token := trust.NewToken()
+	authority, err := trust.NewAuthority(token)
+	if err != nil {
+		return err
+	}
+	s.settings.Node.Token, s.settings.Node.PlainHTTP = token, true
+	s.admin = client.Config{AccessKey: trust.FirstAccessKey, SecretKey: authority.Secret(trust.FirstAccessKey)}
+	dial := authority.Identity().Dial(s.clients.Dial)
+	s.founder = &http.Transport{DisableKeepAlives: true, DialContext: func(ctx context.Context, _, to string) (net.Conn, error) { return dial(ctx, to) }}
+	s.transport = s.admin.WithKey(s.transport)
+	return nil
 }
 
 // found starts the nodes, founds their cluster, and waits until all have joined and the root is at its full size.
 func (s *site) found(ctx context.Context) error {
+	if s.settings.Secured {
+		if err := s.secure(); err != nil {
+			return err
+		}
+	}
 	for i := range s.settings.Nodes {
 		_, _ = s.Add(fmt.Sprint("zone-", 1+i%s.settings.Zones))
 	}
@@ -74,11 +100,15 @@ func (s *site) found(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
+	founder, err := client.New(client.Config{Endpoints: []string{s.machines[0].URL}, Transport: s.founder})
+	if err != nil {
+		return err
+	}
 	operator, err := client.New(client.Config{Endpoints: []string{s.machines[0].URL}, Transport: s.transport})
 	if err != nil {
 		return err
 	}
-	if _, err := operator.Init(ctx, client.InitOptions{}); err != nil {
+	if _, err := founder.Init(ctx, client.InitOptions{}); err != nil {
 		return fmt.Errorf("found the cluster: %w", err)
 	}
 	for ; ; time.Sleep(pollEvery) {
@@ -122,7 +152,7 @@ func (s *site) Nodes() (nodes []faults.Node) {
 
 func (s *site) Transport() http.RoundTripper { return s.transport }
 
-func (s *site) Credentials() client.Config { return client.Config{} }
+func (s *site) Credentials() client.Config { return s.admin }
 
 func (s *site) Add(zone string) (faults.Node, error) {
 	m := &machine{site: s, syncs: latency(s.settings.Sync.draw())}

@@ -60,6 +60,14 @@ func edits() []edit {
 		{"runtime/select.go", "cheaprandn(uint32(norder + 1))", "simRandn(uint32(norder + 1))"},
 		// Protobuf varies the spaces in its JSON by a hash of the program's file, if it can find that.
 		{"os/executable.go", "\treturn executable()\n", "\treturn \"\", ErrNotExist\n"},
+		// A node's certificate names its machine, and TLS takes its randomness from the kernel.
+		{"os/sys.go", "\treturn hostname()\n", "\treturn \"\", ErrNotExist\n"},
+		{"net/interface.go", "func InterfaceAddrs() ([]Addr, error) {\n", "§\tif true {\n\t\treturn nil, nil\n\t}\n"},
+		{"crypto/internal/sysrand/rand.go", "var firstUse atomic.Bool\n", "§\n//go:linkname simRand runtime.rand\nfunc simRand() uint64\n"},
+		{"crypto/internal/sysrand/rand.go", "func Read(b []byte) {\n", "§\tfor i := range b {\n\t\tb[i] = byte(simRand())\n\t}\n\tif true {\n\t\treturn\n\t}\n"},
+		// Its caches of certificates and keys hold weak pointers, so a collection of garbage would show.
+		{"crypto/tls/cache.go", "(*x509.Certificate, error) {\n", "§\tif true {\n\t\treturn x509.ParseCertificate(der)\n\t}\n"},
+		{"crypto/internal/fips140cache/cache.go", "\tp := weak.Make(k)\n", "\tif true {\n\t\treturn new()\n\t}\n§"},
 		// All pointers into the heap hash alike, so that a line of logging more does not change the order of a map of them.
 		// A table of such keys could not be split, so tables may grow large.
 		{"runtime/alg.go", "\t\tcpu.X86.HasAES && // AESENC\n", "\t\tfalse &&\n"},
