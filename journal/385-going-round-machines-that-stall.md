@@ -36,6 +36,7 @@ The 16 gateways of journal 365's second run lost anything from none to 85% of th
 A mark needed only 15 points more than some peer, which most had at some time. So it fired 43 times, the spare gateways were marked too, and the worst had none to give way to.
 
 - A span is now a second. A node is held to the best of its last three, and a peer speaks with the worst of its last eight. So a mark comes within about four seconds.
+  With spans so short, a sudden rise could reach one node of a machine before another, so nodes on the same cores are no longer compared.
 - A gateway is marked only if it also loses half. For the nodes of one home the margin alone still counts.
 - If the planner has no gateway to put in its place, replies leave it out, as long as its home keeps two thirds. In the first run a gateway that carried three quarters more than the mean had the best p99 but one.
 

@@ -31,7 +31,8 @@ type hunger struct {
 }
 
 func (h *hunger) note(hostTimes func() (given, withheld time.Duration), now time.Time) {
-	if now.Sub(h.readAt) < hungerSpan {
+	// An idle node looks once a second, and must not skip a turn for being a moment early.
+	if now.Sub(h.readAt) < hungerSpan-period/2 {
 		return
 	}
 	h.readAt = now

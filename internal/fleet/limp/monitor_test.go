@@ -268,6 +268,13 @@ func TestAGatewayIsStarvedOnlyOnceItsHostWithholdsHalf(t *testing.T) {
 	})
 }
 
+func TestANodeIsNotStarvedBesideOthersOnTheSameCores(t *testing.T) {
+	withFleet(t, ailment{pool: "shared"}, func(t *testing.T, f fleet) {
+		f[:1].ail(ailment{pool: "shared", withheld: 0.6})
+		f.want(t, 0, 20*time.Second)
+	})
+}
+
 func TestNodesOnTheSameCoresAreNotJudgedByWhoWaitsForThem(t *testing.T) {
 	withFleet(t, ailment{pool: "shared"}, func(t *testing.T, f fleet) {
 		f[:1].ail(ailment{pool: "shared", runs: 0.2, waits: 1.8})

@@ -105,7 +105,9 @@ func (m *Monitor) hear(peer transport.Peer, answer *fleetpb.Pace, roundTrip time
 	if m.speed.outpacedBy(answer) && shareAHome(m.Maps.Map(), m.Net.Self().Node, peer.Node) {
 		m.outpaced.renew(h.at, longestHolds*m.Hold)
 	}
-	if m.hunger.starvedBeside(answer) && m.shouldStandIn(peer.Node) {
+	// Nodes on the same cores read the same counters, and differ only in when they last looked.
+	sameCores := m.corePool != "" && answer.CorePool == m.corePool
+	if !sameCores && m.hunger.starvedBeside(answer) && m.shouldStandIn(peer.Node) {
 		m.starved.renew(h.at, m.Hold)
 	}
 }
