@@ -43,3 +43,8 @@ A mark needed only 15 points more than some peer, which most had at some time. S
 Stopping a process withholds nothing that the kernel counts, so **these three were tested only on a simulated clock**.
 
 **Set aside:** a client that leaves a gateway which is half as slow again as another, and not twice. In a cluster that is merely busy the idle standby is that much quicker, and all jobs would go there.
+
+## A failure that was not traced
+
+`TestAJobGoesRoundItsHomesPausedGatewayAndEachCommitAppliesOnce` failed once, on a machine with a load of 240, and its message was not kept. It then passed 28 of 28 on the same code.
+A false mark among nodes of one machine is a possible cause, and led to the rule for the same cores. With that rule it passed 40 of 40, which proves little.
