@@ -2,6 +2,7 @@ package admin
 
 import (
 	"encoding/binary"
+	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -9,8 +10,12 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/tidewater-imaging/varve/internal/base/block"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/host"
+	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/internal/storage/packs"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -27,49 +32,69 @@ func (r *rig) loggedMs() uint64 {
 	return led[slices.IndexFunc(led, func(led host.Led) bool { return led.Group == r.ns.Id })].LoggedMs
 }
 
-// fill commits tiny packs of a scheme, 32 in a row to the same stores. choose is given the number of the first of those.
-func (r *rig) fill(scheme *block.Scheme, count int, choose func(first int) []uint32) (all []*blockpb.Pack) {
-	const perCommit, inARow, packBytes = 512, 32, 48
-	settings, protection := &varvepb.Settings{Stripe: scheme, Protection: new(block.Erasure)}, block.Erasure
+const filledPackBytes, filledInARow = 48, 32
+
+// fill commits tiny packs of a scheme to a new namespace, and returns the last. choose is asked for the stores of so many in a row.
+func (r *rig) fill(scheme *block.Scheme, count int, choose func(row int) []uint32) (last *blockpb.Pack) {
+	const perCommit, storesPerCommit = 512, 6
+	settings := &varvepb.Settings{Stripe: scheme, Protection: new(block.Erasure)}
 	if scheme.Data == 1 {
-		settings, protection = &varvepb.Settings{Copies: scheme, Protection: new(block.Replicated)}, block.Replicated
+		settings = &varvepb.Settings{Copies: scheme, Protection: new(block.Replicated)}
 	}
 	_, err := r.gateway.CreateNamespace(r.t.Context(), &varvepb.CreateNamespaceRequest{Name: "filled", Settings: settings})
 	must(r.t, err)
 	r.ns = r.maps.Map().Namespace("filled")
-	reserve := &pb.Reserve{LifeMs: 3_600_000, NeedBytes: uint64(count * packBytes * block.Width(scheme))}
+	reserve := &pb.Reserve{LifeMs: 3_600_000, NeedBytes: uint64(count * filledPackBytes * block.Width(scheme))}
 	lease := r.propose(&pb.Command{Op: &pb.Command_Reserve{Reserve: reserve}}).Lease
 	sender := packs.New(r.net, r.maps, block.NewBuffers(0))
+	var commits errgroup.Group
+	commits.SetLimit(len(r.stores) / storesPerCommit)
 	for first := 0; first < count; first += perCommit {
-		commit := &pb.Commit{Protection: protection}
-		var receipts []*blockpb.Shard
-		var shards [][]byte
-		var nodes []uint32
+		var some []*blockpb.Pack
 		for number := first; number < min(count, first+perCommit); number++ {
-			if number%inARow == 0 {
-				nodes = choose(number)
+			last = &blockpb.Pack{Id: &blockpb.PackId{Lease: lease.Id, Writer: 1 << 63, Number: uint64(number + 1)}, Scheme: scheme, Size: filledPackBytes}
+			for send, node := range choose(number / filledInARow) {
+				last.Shards = append(last.Shards, &blockpb.Shard{Node: node, Incarnation: 1, Send: uint32(send), Hash: rand.Uint64()})
 			}
-			data := binary.BigEndian.AppendUint64(make([]byte, packBytes-8, block.CodedBytes(scheme, packBytes)), uint64(number))
-			pack := &blockpb.Pack{Id: &blockpb.PackId{Lease: lease.Id, Writer: 1 << 63, Number: uint64(number + 1)}, Scheme: scheme, Size: packBytes}
-			pack.Blocks = []*blockpb.Block{block.Describe(data)}
-			coded, err := new(block.Coder).Encode(scheme, data)
-			must(r.t, err)
-			for send, node := range nodes {
-				pack.Shards = append(pack.Shards, &blockpb.Shard{Node: node, Incarnation: 1, Send: uint32(send), Hash: rand.Uint64()})
-				receipts = append(receipts, &blockpb.Shard{Node: node, Incarnation: 1, Send: uint32(send), Replacement: pack.Id})
-			}
-			put := &varvepb.Change{Path: fmt.Sprintf("%09d", number), Op: &varvepb.Change_Put{Put: &varvepb.Put{}}}
-			commit.Packs, commit.Changes = append(commit.Packs, pack), append(commit.Changes, &pb.Change{Change: put, Blocks: pack.Blocks})
-			shards = append(shards, coded...)
+			some = append(some, last)
 		}
-		for _, err := range sender.Send(r.t.Context(), r.ns.Id, receipts, shards) {
-			must(r.t, err)
-		}
-		id := &varvepb.RequestId{BirthMs: r.loggedMs(), Nonce: binary.BigEndian.AppendUint64(make([]byte, 8), uint64(first))}
-		r.propose(&pb.Command{Request: id, Op: &pb.Command_Commit{Commit: commit}})
-		all = append(all[:min(len(all), 1<<14)], commit.Packs...)
+		commits.Go(func() error { return r.commitPacks(sender, some) })
 	}
-	return all
+	must(r.t, commits.Wait())
+	return last
+}
+
+// commitPacks gives each a file that holds its number.
+func (r *rig) commitPacks(sender *packs.Packs, some []*blockpb.Pack) error {
+	commit, coder := &pb.Commit{Packs: some}, new(block.Coder)
+	var receipts []*blockpb.Shard
+	var shards [][]byte
+	for _, pack := range some {
+		data := binary.BigEndian.AppendUint64(make([]byte, pack.Size-8, block.CodedBytes(pack.Scheme, int(pack.Size))), pack.Id.Number)
+		pack.Blocks = []*blockpb.Block{block.Describe(data)}
+		coded, err := coder.Encode(pack.Scheme, data)
+		if err != nil {
+			return err
+		}
+		for _, shard := range pack.Shards {
+			receipts = append(receipts, &blockpb.Shard{Node: shard.Node, Incarnation: 1, Send: shard.Send, Replacement: pack.Id})
+		}
+		put := &varvepb.Change{Path: fmt.Sprintf("%09d", pack.Id.Number), Op: &varvepb.Change_Put{Put: &varvepb.Put{}}}
+		commit.Changes, shards = append(commit.Changes, &pb.Change{Change: put, Blocks: pack.Blocks}), append(shards, coded...)
+	}
+	if err := errors.Join(sender.Send(r.t.Context(), r.ns.Id, receipts, shards)...); err != nil {
+		return err
+	}
+	id := &varvepb.RequestId{BirthMs: r.loggedMs(), Nonce: binary.BigEndian.AppendUint64(make([]byte, 8), some[0].Id.Number)}
+	for ; ; time.Sleep(10 * time.Millisecond) {
+		result, err := r.meta.Propose(r.t.Context(), r.ns, &pb.Command{Request: id, Op: &pb.Command_Commit{Commit: commit}}, new(route.Doubt))
+		if err == nil && result.Error != nil {
+			err = result.Error
+		}
+		if !errs.Is(err, errs.Overloaded) {
+			return err
+		}
+	}
 }
 
 func TestOkToStopFindsOnePackAmongManyThatTheOtherStoresHaveLost(t *testing.T) {
@@ -77,13 +102,12 @@ func TestOkToStopFindsOnePackAmongManyThatTheOtherStoresHaveLost(t *testing.T) {
 	for name, every := range map[string]int{"the table is scanned": 1, "the packs are looked up": 16} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t)
-			all := r.fill(&block.Scheme{Data: 1, Parity: 2}, count, func(first int) []uint32 {
-				if first/32%every == every-1 {
+			last := r.fill(&block.Scheme{Data: 1, Parity: 2}, count, func(row int) []uint32 {
+				if row%every == every-1 {
 					return []uint32{2, 3, 4}
 				}
 				return []uint32{3, 4, 5}
 			})
-			last := all[count-1]
 			r.lose(last, 1)
 			r.wantLeaveToStop(last.Shards[0])
 			r.lose(last, 2)
@@ -104,7 +128,7 @@ func BenchmarkOkToStop(b *testing.B) {
 		}
 		sets = append(sets, slices.Clip(set))
 	}
-	r.fill(scheme, *benchShards**benchStores/block.Width(scheme), func(first int) []uint32 { return sets[first/32%len(sets)] })
+	r.fill(scheme, *benchShards**benchStores/block.Width(scheme), func(row int) []uint32 { return sets[row%len(sets)] })
 	for b.Loop() {
 		began := time.Now()
 		why := r.whyNotStop(&blockpb.Shard{Node: headNode + 1})

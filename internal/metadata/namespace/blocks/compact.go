@@ -1,6 +1,7 @@
 package blocks
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"slices"
@@ -24,6 +25,9 @@ const (
 	// A look at the clock costs as much as a row.
 	rowsPerLookAtTheClock = 16
 
+	// Most packs have a shard on one of more nodes than these.
+	mostNodesSought = 4
+
 	flagFaulty, flagReplaced, flagBits = 1, 2, 2
 )
 
@@ -40,7 +44,7 @@ func compactPageByTable(rows *tables.Reader, from []byte, nodes []uint32) (page,
 		}
 		seen++
 		row.parse(rows, nameInKey(cursor.Key()), cursor.Value())
-		if !row.living() {
+		if !row.living() || !mayName(row.encoded, nodes) {
 			continue
 		}
 		shards = row.appendShards(rows, shards[:0])
@@ -49,6 +53,14 @@ func compactPageByTable(rows *tables.Reader, from []byte, nodes []uint32) (page,
 		}
 	}
 	return page, nil
+}
+
+// mayName is false only if an encoded pack has no shard on any of the nodes. It spares most of a cell's rows being taken apart.
+func mayName(encoded []byte, nodes []uint32) bool {
+	var room [1 + binary.MaxVarintLen32]byte
+	return len(nodes) > mostNodesSought || slices.ContainsFunc(nodes, func(node uint32) bool {
+		return bytes.Contains(encoded, schema.AppendNumber(room[:0], fieldNode, uint64(node)))
+	})
 }
 
 func appendVarints(to []byte, numbers ...uint64) []byte {
