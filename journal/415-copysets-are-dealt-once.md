@@ -12,3 +12,6 @@
 | a drain begins or ends | 221 to 342 ms | 9.6 ms |
 
 What is left is some passes over all 4,800 records.
+
+**Young copies do not prefer flash yet.** A mark in a store's `Room` and copysets for each medium would place them. But balancing must then keep to a medium, or it fills the flash with old stripes.
+And a few flash stores among many would take all of a cell's commits, so the preference needs a bound by load. Neither can be judged without hard disks.

@@ -28,6 +28,11 @@ Now only the screening runs ahead, and the gateway remembers which packs of a pa
 | before, 12 stores, eight shared cores | 34 s in two calls, and 25 s |
 | 12 stores, eight cores, ahead of other work | 1.7, 3.1, 1.4 and 1.7 s |
 | 12 stores, four shared cores | 6.1, 2.2 and 2.5 s |
+| 39 stores, four cores that were shared with four simulations | 29, 6.5, 12 and 16 s |
+| 39 stores, twelve cores, ahead of other work | 6.8, 3.6, 3.5 and 4.2 s |
+
+So a full cell that one namespace has filled is at the edge of the goal, and misses it in the first call after the filling. There the leader scans three million rows.
+The last row also has a search for the node's bytes before a row is taken apart. What that gains by itself was not measured. The next step would be to scan several ranges of the table at once.
 
 At 200,000 shards the leader's scan, the stores' lookups and the gateway took 31, 28 and 21% of the CPU, which was 5 µs for each shard of the store. The scan is the one part that is not side by side.
 So the time follows the packs of the largest namespace, and namespaces are asked at once.
