@@ -123,6 +123,7 @@ class Trial:
 
         (cpu_before, checks_before), (cpu, checks) = trickle(), trickle()
         say(f"a follower made {checks - checks_before:.0f} checks, with {cpu - cpu_before:.2f} s of CPU in all")
+        self.cluster.ask("rm", f"varve://{name}/trickle")  # To a later load, a file that none has written is a wrong answer.
         self.cluster.stop()
         self.cluster.start()
 
@@ -174,6 +175,7 @@ class Trial:
         self.cluster.ask("put", "-", f"varve://{hot['name']}/large", given=os.urandom(int(mib * MIB)))
         self.cluster.ask("txn", "begin", hot["name"])
         took = time.monotonic() - began
+        self.cluster.ask("rm", f"varve://{hot['name']}/large")
         say(f"beside {hot['transactions']} open transactions, a put and a begin took {took:.1f} s; {self.memory()}")
         say(f"status names {self.cluster.ask('status')['open_transactions']}")
 
