@@ -34,15 +34,26 @@ func (h *Host) Lost(group uint64, id ReplicaID, made bool) bool {
 	return made || h.log.State(group).GetReplica() >= uint64(id)
 }
 
+// beginSettling follows a snapshot's arrival. A large replica begins with nothing in memory, so at first it applies more slowly than
+// a busy group commits. To give it up for that would throw the copy away, and the next would fare no better. So it has settlingTimes
+// as long as its copy took, and only from then on must it gain on the leader (journal 404).
+func (s *outgoingSnapshot) beginSettling(now uint64) {
+	const settlingTimes = 2
+	if s.large {
+		s.settlesUntil = now + settlingTimes*(now-s.pace.begunAt)
+	}
+}
+
 // noteIntake counts a tick in which a learner has come nearer to the commit index than ever before, is taking a snapshot in,
-// or has only waited for its turn to. To take entries in is not enough: one that cannot keep pace does so for ever.
+// is settling in after a large one, or has only waited for its turn.
+// To take entries in is not enough: one that cannot keep pace does so for ever.
 func (r *replica) noteIntake(f *follower, p tracker.Progress) {
 	if !p.IsLearner {
 		return
 	}
 	s, behind := &f.snapshot, r.commit-min(r.commit, p.Match)
 	switch {
-	case s.cancel != nil && s.failures < maxFailedStreams, r.host.loop.ticks < s.queuedUntil:
+	case s.cancel != nil && s.failures < maxFailedStreams, r.host.loop.ticks < max(s.queuedUntil, s.settlesUntil):
 		f.leastBehind = nil
 		r.fed.Add(1)
 	case p.Match > 0 && (f.leastBehind == nil || behind < *f.leastBehind):

@@ -49,6 +49,9 @@ type outgoingSnapshot struct {
 	// or that this one is larger than the log.
 	delivered, dear bool
 	pace            pace
+	// large says that the last one was larger than the log. Its receiver is settling in until the tick settlesUntil.
+	large        bool
+	settlesUntil uint64
 }
 
 func (s *outgoingSnapshot) stop() {
@@ -84,7 +87,7 @@ func (r *replica) sendSnapshot(m *raftpb.Message) {
 		r.wanted.Store(index)
 	}
 	ctx, cancel := context.WithCancel(h.ctx)
-	s.cancel, s.dear = cancel, s.delivered
+	s.cancel, s.dear, s.large = cancel, s.delivered, false
 	s.pace.snapshotBegins(l.ticks, h.config.MaxLogBytes)
 	s.firstWanted = cmp.Or(s.firstWanted, r.applied.Load())
 	firstWanted := s.firstWanted
@@ -137,6 +140,7 @@ func (r *replica) snapshotEnded(s *outgoingSnapshot, to ReplicaID, term, index u
 		return
 	}
 	s.backoffTicks, s.delivered, s.pace.stretched = 0, true, s.dear
+	s.beginSettling(r.host.loop.ticks)
 	r.follower(to).silentTicks = 0
 	// The end of the stream says what the follower's own response would: it durably has all up to index.
 	r.step(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: new(uint64(to)), To: new(uint64(r.id)), Term: &term, Index: &index})
@@ -145,7 +149,7 @@ func (r *replica) snapshotEnded(s *outgoingSnapshot, to ReplicaID, term, index u
 
 func (r *replica) snapshotIsLarge(to ReplicaID) {
 	if f := r.followers[to]; f != nil {
-		f.snapshot.dear = true
+		f.snapshot.dear, f.snapshot.large = true, true
 	}
 }
 
