@@ -31,6 +31,8 @@ const (
 	maxPieces   = 1 << 20
 	// maxPiecesAtOnce go to one follower. The receiver takes about a core for each 50 MB a second.
 	maxPiecesAtOnce = 12
+	// A break loses the pieces that are under way, so beyond two those are at most one in lostShare of all.
+	lostShare = 6
 	// A piece is a series of chunks: length 4 | CRC 4 | keys and values, each after its length. An empty chunk is the last.
 	pieceChunkBytes = 256 << 10
 	// A copy is given up once no piece has arrived for breakTicks, which is three minutes.
@@ -120,7 +122,7 @@ func (c *outgoingCopy) sendRest(ctx context.Context) (installed *consensuspb.Row
 	}
 	slices.Sort(progress.Arrived)
 	senders, sending := errgroup.WithContext(ctx)
-	senders.SetLimit(min(runtime.GOMAXPROCS(0), maxPiecesAtOnce))
+	senders.SetLimit(min(runtime.GOMAXPROCS(0), maxPiecesAtOnce, max(2, int(c.step.Pieces)/lostShare)))
 	for piece := uint32(0); piece < c.step.Pieces && sending.Err() == nil; piece++ {
 		if _, has := slices.BinarySearch(progress.Arrived, piece); !has {
 			senders.Go(func() error { return c.sendPiece(sending, piece) })
