@@ -1,9 +1,7 @@
 package tables
 
 import (
-	"bytes"
 	"cmp"
-	"errors"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -114,37 +112,10 @@ func (db *DB) fill(due []renewal, ended func(r renewal, filled bool)) error {
 	for i, r := range due {
 		failure := err
 		if iters[i] != nil {
-			failure = cmp.Or(err, db.addKeys(r.next, iters[i]), iters[i].Close())
+			failure = cmp.Or(err, r.addKeys(iters[i]), iters[i].Close())
 		}
 		ended(r, failure == nil)
 		firstErr = cmp.Or(firstErr, failure)
 	}
 	return firstErr
-}
-
-func (db *DB) addKeys(to *filter, iter *pebble.Iterator) error {
-	added := additions{to: [...]*filter{to, nil}}
-	defer added.flush()
-	for rows, valid := 1, iter.First(); valid; rows, valid = rows+1, iter.Next() {
-		if db.layout.isHistory(iter.Key()[prefixBytes:]) && !to.passOverTable(iter) {
-			return cmp.Or(iter.Error(), errors.New("a table's last row cannot be found"))
-		}
-		added.add(hashOf(iter.Key()[prefixBytes:]))
-		if rows%rowsPerSlice == 0 {
-			if db.disk.giveWay(); db.disk.closing.Load() {
-				return errClosed()
-			}
-		}
-	}
-	return iter.Error()
-}
-
-// passOverTable moves an iterator to the last row of the table that it is in, and notes that the rows before that one are unread.
-func (f *filter) passOverTable(iter *pebble.Iterator) (valid bool) {
-	table := tableSpan(tableOf(iter.Key()[prefixBytes:]))
-	if !iter.SeekLT(append(bytes.Clone(iter.Key()[:prefixBytes]), table.upper...)) {
-		return false
-	}
-	f.unread = append(f.unread, span{table.lower, bytes.Clone(iter.Key()[prefixBytes:])})
-	return true
 }
