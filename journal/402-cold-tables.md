@@ -1,5 +1,7 @@
 # Tables that have outgrown memory
 
+The level of compression and the figures have been superseded by [404](404-twenty-million-commits.md).
+
 ## What a commit keeps
 
 After 6.5 million commits of `years.json`, with nothing compressed. The ratios are those of blocks of 16 KiB.

@@ -113,7 +113,7 @@ This index has the main decisions that stand. The other entries are refinements,
 | --- | --- |
 | The log keeps what an absent follower misses, and a large replica is waited for. | [400](400-a-reboot-costs-what-was-missed.md) |
 | A large replica keeps a tally of its rows, and is copied in pieces from frozen files. | [401](401-a-tally-and-copies-in-pieces.md) |
-| Large tables are compressed, and an eviction gives way to commits. | [402](402-cold-tables.md), [403](403-stalls-after-five-minutes.md) |
+| Large tables are compressed, and an eviction gives way to commits. | [402](402-cold-tables.md), [403](403-stalls-after-five-minutes.md), [404](404-twenty-million-commits.md) |
 
 ## Upgrades
 

@@ -12,7 +12,7 @@ const (
 	rowDiskBytes = 64
 	// A group that has no filter gets one when its lookups have cost one part in eagerness of what that does. They hold up its
 	// commits, and a new replica that makes them may never catch up, while a filter is filled beside those.
-	eagerness = 8
+	eagerness = 32
 	// leastRows is the room that any filter has.
 	leastRows = 1024
 	// rowsPerSlice are read in about half a millisecond.
