@@ -18,10 +18,25 @@ These runs had 24 cores of a machine that other work kept full, for 12 to 15 s e
 | at the namespace's own gateways | 697, 3,174, 5,366 | 270, 693, 486 |
 | **spread** | 118, 64 | 166, 100 |
 
+Then both builds ran in turn on 32 cores that had no other work, though their host at times withheld some. Each run had its own control.
+
+| watchers | cores withheld | p99 alone, ms | p99 beside them | a version's way at p99 |
+| --- | --- | --- | --- | --- |
+| at the namespace's own gateways | 9 | no result within 75 s | | |
+| | 6 | 15 | 79 | 282 |
+| | 0 | 7.7 | 15 | 63 |
+| **spread** | 8 | 21 | 50.5, which just misses | 124 |
+| | 5 | 13 | 39 | 101 |
+| | 0 | 7.3 | 13 | 61 |
+
+So with cores to spare either way holds, and spreading is what keeps it from failing without them. On the quiet host the watchers cost the servers 95 s of CPU beside the load's 140, for 2.4 million versions and their connections.
+
 ## The mirror
 
-On the same machine it followed 10,100 commits a second for 45 s with a lag of at most 8 s, which did not grow, and was level a second after the load. Its promotion then
-found no difference. Nothing in it was changed for that, so 441's 26 s were probably for want of cores. The source had a p99 of 2.3 s in that run, and of 71 ms in a shorter one.
+On the busy machine it followed 10,400 commits a second for 100 s. Its lag was 2 to 3 s, and 5 at most, and the load held, with a p99 of 39 ms. It was level a second after the
+load, and its promotion then found no difference. Nothing in it was changed for that, so 441's 26 s were probably for want of cores.
+
+Two shorter runs were worse: a lag of at most 8 and 18 s, beside a source whose p99 was 2.3 s and 71 ms. The machine's load was over 300 in all three, and no control tells how much of that was the mirror's doing.
 
 ## Recoveries
 

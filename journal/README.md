@@ -30,7 +30,7 @@ This index has the main decisions that stand. The other entries are refinements,
 | What holds the room is found by a scan, and only lasting growth is a forecast. | [393](393-seeing-it-coming.md) |
 | A freed name rests, and no version number is given twice. | [102](102-freed-names-rest.md) |
 | A repeated job is replayed while its base is kept, and is refused after that. | [338](338-a-late-repeat-is-refused-at-its-beginning.md) |
-| A gateway polls once for all its watchers. | [440](440-watching.md) |
+| A gateway polls once for all its watchers, who spread over all the gateways. | [440](440-watching.md), [445](445-followers-beside-a-hot-namespace.md) |
 | A mirror that follows keeps its state in its own log, and holds its source's versions. | [441](441-a-mirror-that-follows.md) |
 | A mirror keeps its own versions across a skip, and takes a folder's snapshot as a layer. | [443](443-a-mirror-keeps-its-history-across-a-skip.md), [444](444-a-folders-snapshot-without-its-version.md) |
 | Labels are a list, and the log decides what a protected namespace takes. | [442](442-labels-and-reviews.md) |
