@@ -19,6 +19,8 @@ const (
 	leastMachinesForStripes, spareZones = 10, 4
 	// A shard cannot go to the stores that have another of its pack, so the last ones need a choice of places.
 	repairSlack = 1.25
+	// Less room than this holds so few shards that the slack is lost to rounding and to chance, so a store keeps up to half as much again (journal 450).
+	fewShardsBytes = 8 << 20
 	// A small store keeps up to one part in so many of its capacity, where its size alone would ask for less.
 	smallStoreParts = 4
 )
@@ -94,5 +96,5 @@ func (r RepairRoom) KeptBytes(heldBytes int64) int64 {
 		lost := repairSlack * min(l.capacity, l.held+l.stores*grown)
 		most = max(most, l.bySize*lost, min(l.equal*lost, r.capacity/smallStoreParts))
 	}
-	return int64(most)
+	return int64(max(most, min(most*3/2, fewShardsBytes)))
 }
