@@ -33,7 +33,7 @@ quick:
 # The rest have limits in real time, so nothing heavy runs beside them (journals 353 and 450). Spin comes first, and brings a C compiler.
 test:
 	scripts/need-spin.sh && scripts/need-etcd.sh
-	scripts/stages.sh 'test-race+~test-namespace+~test-histories+~test-lab+~model+~lint+~build+~test-build+~shiftable-build+~old-builds+~test-tools' \
+	scripts/stages.sh 'test-race+test-namespace+test-lab+test-tools+old-builds+~test-histories+~model+~lint+~build+~test-build+~shiftable-build' \
 		test-packages test-faults+test-clusters
 
 CORES = $(shell nproc)
