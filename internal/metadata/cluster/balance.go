@@ -14,7 +14,7 @@ import (
 // map and from a pack's set of stores, so packs that lay together move together, in all namespaces (journal 411).
 
 const (
-	// evenWithin is how far apart in fullness two stores of a cell may stay, and so may two cells. Any two stores are then within twice that.
+	// evenWithin is how far apart in fullness two stores of a cell may stay, and so may two cells. Any two stores come within twice that.
 	evenWithin = 0.05
 	// A store reports what it holds once that has changed by one part in reportParts of its capacity.
 	reportParts = 64
@@ -56,6 +56,13 @@ func balanceOf(stores []*clusterpb.Node) cellBalance {
 	return b
 }
 
+// isFullerThan reports whether packs should go from one cell to another. Their means may be close enough while their
+// extremes are not, if most stores of the one are near its emptiest, and most of the other near its fullest.
+func (b cellBalance) isFullerThan(other cellBalance) bool {
+	extremesAreApart := b.least > other.most && b.most-other.least > 2*evenWithin
+	return b.mean-other.mean > evenWithin || extremesAreApart
+}
+
 // Balance is how evenly the stores in service are filled.
 type Balance struct {
 	// Least and Most are the fullness of the emptiest store and of the fullest.
@@ -71,17 +78,17 @@ func (m *Map) Balance() Balance {
 		return Balance{}
 	}
 	var stores []*clusterpb.Node
-	all, leastCell, mostCell := Balance{Least: 1}, 1.0, 0.0
+	var balances []cellBalance
+	all := Balance{Least: 1}
 	for _, cell := range cells {
 		b := cell.balance()
 		all.Least, all.Most = min(all.Least, b.least), max(all.Most, b.most)
-		leastCell, mostCell = min(leastCell, b.mean), max(mostCell, b.mean)
-		stores = append(stores, cell.Stores...)
+		stores, balances = append(stores, cell.Stores...), append(balances, b)
 		if b.most-b.least > evenWithin {
 			all.ExcessBytes += bytesAbove(cell.Stores, b.mean)
 		}
 	}
-	if mostCell-leastCell > evenWithin {
+	if slices.ContainsFunc(balances, func(b cellBalance) bool { return slices.ContainsFunc(balances, b.isFullerThan) }) {
 		all.ExcessBytes = bytesAbove(stores, fullnessOf(stores))
 	}
 	return all
@@ -196,23 +203,25 @@ func (c *schemeCopysets) nearest(stores []*clusterpb.Node) (best []*clusterpb.No
 
 // toEmptierCell moves all the shards, since a pack that spanned two cells would make their repairs depend on each other.
 func (r *rebalancing) toEmptierCell() []Move {
-	var here, mean float64
+	here, mean := cellBalance{least: 1}, 0.0 // A pack that is on its way lies in two cells.
 	for _, holder := range r.holders {
-		here += r.m.Cell(holder.Cell).balance().mean / float64(len(r.holders))
+		b := r.m.Cell(holder.Cell).balance()
+		here.mean += b.mean / float64(len(r.holders))
+		here.least, here.most = min(here.least, b.least), max(here.most, b.most)
 	}
 	for _, cell := range r.m.Cells() {
 		mean += cell.balance().mean / float64(len(r.m.Cells()))
 	}
 	emptier := slices.DeleteFunc(slices.Clone(r.m.Cells()), func(cell *Cell) bool {
 		b := cell.balance()
-		return !b.calm || here-b.mean <= evenWithin || here <= mean || b.mean >= mean
+		return !b.calm || !here.isFullerThan(b) || here.mean <= mean || b.mean >= mean
 	})
 	slices.SortFunc(emptier, func(a, b *Cell) int { return cmp.Compare(mix(uint64(a.ID), r.seed), mix(uint64(b.ID), r.seed)) })
 	for _, cell := range emptier {
 		sets := cell.copysets.forScheme(r.scheme).dealt()
 		count := uint64(len(sets.weightSums))
 		for i := range count {
-			if set := sets.set(int((r.seed%count + i) % count)); r.canTakeAll(set, here) {
+			if set := sets.set(int((r.seed%count + i) % count)); r.canTakeAll(set, here.mean) {
 				return r.movesTo(set)
 			}
 		}
