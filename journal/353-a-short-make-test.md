@@ -1,5 +1,7 @@
 # 353. A short `make test`
 
+> [Entry 450](450-tests-that-do-not-depend-on-the-machines-speed.md) has changed the order of the stages, and how the race tests run.
+
 **Problem.** `make test` took 41 minutes on 32 cores, and ended at its first failing stage. So a whole run seldom fitted after the last change, and one run showed one failure.
 
 **What it spent.** Each package was timed by the clock and in CPU-seconds, on eight cores of a busy machine. The first column is therefore an upper bound.

@@ -132,7 +132,7 @@ This index has the main decisions that stand. The other entries are refinements,
 | Mutants show that the checks can fail. | [39](39-mutants.md) |
 | A tester who wrote none of the code checks the promises and the upgrade. | [361](361-the-promises-and-the-upgrade-at-level-3.md) |
 | Cheap guards catch whole kinds of bug, and each open bug has a test. | [321](321-three-guards.md) |
-| `make test` runs in stages that overlap. | [353](353-a-short-make-test.md) |
+| `make test` runs in stages, and race tests have a clock that allows for the detector. | [353](353-a-short-make-test.md), [450](450-tests-that-do-not-depend-on-the-machines-speed.md) |
 | The manual is short, and its fine print is here. | [357](357-a-manual-for-newcomers.md), [358](358-the-manuals-fine-print.md) |
 | The code uses plain words. This entry translates those of older ones. | [360](360-plain-words.md) |
 
