@@ -39,4 +39,5 @@ Three real nodes had a tmpfs of 900 MiB each, a reserve of 80 MiB, and 55,000 fi
 | expiry, branches, requests, names, quotas, access keys, mirrors | Nothing. No entry or answer changes. |
 
 **Limits.** It is spent by any write, so a follower that is full, and that its group goes round, uses it up on new files. A program that goes on filling the disk takes whatever a compaction gives back.
+The simulation's disks allocate nothing, so no seed has any. Ten seconds after `ns rm` the metadata's folder had not yet shrunk, and it was not watched for longer.
 When it has gone, or where the file system cannot allocate, all is as it was: nothing is lost, and the node waits for room.

@@ -21,4 +21,6 @@ No loss and no wrong answer. Sixty seeds from 75500003 on made 2,546 appends, fo
 
 Two kinds of breach were the checker's own. A review also lists the branch's signature. And where history is thinned, a folder's log has each version that follows a gap, whatever it changed, as the API says. Two of those sixty seeds failed for that.
 
+Ten seeds from 75500101 on, run side by side once on an overloaded machine, cost 10.2 s of CPU each before, and 10.8 s after. One run on six real processes passed. Three new mutants, for the review, the filter and the tenant's log, are caught within three seeds.
+
 **Not covered.** Access keys for snapshots and patterns, their expiry and revocation, a tenant's transactions, Python's rule for joining blocks and its fall back to the whole file, labels in mirrors, and the seeds that lose majorities.
