@@ -41,6 +41,15 @@ and never came nearer than just after its copy. Now a large learner need not gai
 it was a voter after 103 s. That run does not prove the fix, since the learner needed only 5 s; a test on simulated time does hold the rule.
 Both copies went at 50 MB/s, which is the fifth of four processors that they may take while cores are short.
 
+**300 MB/s is missed.** In an idle cluster with 16 processors a node, on the same crowded machine, 1.3 GB arrived at 143 and at 128 MB/s. That was six pieces at once, and a copy
+of over 2.3 GB has twelve. The receiver compresses every row again, at 25 to 75 MB/s a core. The way on is to send the files' blocks as they are.
+
+## A reboot
+
+A follower was stopped for five minutes under `hot.json`, whose files were made as small as those of `years.json` so that they would fit the disk. The log has no
+file's bytes. The others kept 504 MiB of log. It stayed in its group, was sent no snapshot, and had caught up after 110 s. The load kept its 10,500 commits a second with
+no failure, but with a median second's p99 of 9 s in the minute of the return, and of 1 to 14 s afterwards, on cores that others shared.
+
 ## A restart still costs by the number of blocks
 
 | | after 0.4 million | after 20 million |
@@ -49,7 +58,7 @@ Both copies went at 50 MB/s, which is the fifth of four processors that they may
 | the same, after a clean stop at rest | | under 2 s |
 | filling the filter, once commits come | not needed | 17 s of CPU |
 
-The first row was not profiled. A start replays the redo log, of up to a minute's changes, at about 100 MB/s on one core for each group.
+After 2.6 million, with priority on its cores, such a start took 1.5 s. The first row was not profiled. A start replays the redo log, of up to a minute's changes, at about 100 MB/s on one core for each group.
 
 **The filter is the larger cost.** Until a busy group has it, each new block and path costs a lookup of 40 to 200 µs. After all nodes had restarted with 22 million commits,
 the group made 1,000 to 2,000 commits a second for 55 s. Three things have changed:
@@ -68,4 +77,7 @@ and a proof that the saved one has every key of the files beside it. A filter th
 - **A consistency check** could not be told from re-coding: a follower's CPU in 30 s with two checks was 2.6 s after 0.4 million commits, and 10.8 s after 20, while 13 million blocks were being re-coded.
 - **The rate did not hold** in the last five minutes, when re-coding ran beside 22,000 commits a second on those eight cores. Stacks showed appliers mostly idle, and twice an eviction.
   Whether it holds with cores to spare has not been measured.
-- **A backup now shrinks.** A large one is sent anew once its rows have halved. To go by a fixed ratio of backup to rows would send rows that compress well again and again.
+- **Thinning** was run after 2.6 million commits only. Expiry took under 30 s, old files went from 224 to 7 MiB, and the tables from about 760 to between 304 and 352 MiB. The snapshot and the newest
+  version read whole; no hour had ended. The stores' segments had not shrunk three minutes later, and the trash keeps shards for an hour. The abandoned transactions had to be aborted first.
+- **A large backup is now sent anew once its rows have halved**, and take under half of what it does. A fixed ratio alone would send rows that compress well again and again.
+  In that run none was due: each keeper had 312 MiB, which is no more than the rows, with their outcomes and what compactions had yet to drop. So only a test of the rule shows it.

@@ -165,7 +165,7 @@ class Trial:
             logged, kept = log.stat().st_size, leader.metric("varve_log_kept_bytes") or 0
             follower.start()
             took = wait_for("the groups to be whole", self.is_whole, every_s=1)
-            snapshots = log.read_bytes()[logged:].count(b"a snapshot has arrived")
+            snapshots = log.read_bytes()[logged:].count(f'snapshot has arrived" group={self.hot()["id"]} '.encode())
             say(f"back to {kept / MIB:.0f} MiB of kept log, it caught up in {took:.0f} s, with {snapshots} snapshots")
             say(f"it is still a replica: {follower in self.replicas()}")
 
