@@ -31,7 +31,7 @@ def test_a_walk_that_is_refused_does_not_just_end(fs, ns, options, monkeypatch):
     fs.pipe(f"{ns}/folder/a", b"")
     assert list(fs.walk(f"{ns}/missing")) == []
     assert next(walk := fs.walk(ns, **options)) == (ns, ["folder"], [])
-    monkeypatch.setattr(fs.client, "_list", refuse)
+    monkeypatch.setattr(fs.client, "_entries", refuse)
     assert list(walk) == [(f"{ns}/folder", [], ["a"])]
     with pytest.raises(varve.Denied):
         next(fs.walk(ns, **options))
@@ -116,7 +116,7 @@ def test_a_walk_does_what_it_is_told_to_do_with_a_refusal(fs, ns, monkeypatch):
     fs.pipe(f"{ns}/folder/a", b"")
     heard = []
     walks = [fs.walk(ns, on_error=on_error) for on_error in ("omit", heard.append)]
-    monkeypatch.setattr(fs.client, "_list", refuse)
+    monkeypatch.setattr(fs.client, "_entries", refuse)
     assert ([list(walk) for walk in walks], len(heard)) == ([[], []], 1)
 
 
