@@ -38,6 +38,8 @@ func (c *checker) checkReads() {
 			c.breach(durable, "a version that had been seen is beyond the head at the end", call)
 		case call.Code == client.NotFound && c.mayBeGone(call):
 			c.count("reads of what had expired")
+		case call.Code == client.NotFound && call.Kind == kindLog && c.folderMayBeForgotten(call):
+			c.count("logs of a folder that had left no trace")
 		case call.Code == client.NotFound && call.isFreshRead():
 			c.sight(sighting{call: call, start: call.Start, end: call.End, fits: absent})
 		case call.Code == client.NotFound && !absent(asked) && c.expires():

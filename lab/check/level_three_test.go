@@ -9,7 +9,7 @@ import (
 // appendix adds to the first story a version 4, which appends to a and has labels, and a tenant's calls.
 type appendix struct {
 	*story
-	grown, stat, whole, found, beyond, absence *Call
+	grown, stat, whole, found, beyond, absence, noLog *Call
 }
 
 func newAppendix() *appendix {
@@ -23,6 +23,7 @@ func newAppendix() *appendix {
 	s.found = s.call(Call{Kind: kindLog, Pin: 4, Label: "kind", Code: CodeOK, Version: 4, Files: []File{entry}})
 	s.beyond = s.call(Call{Kind: kindRead, Path: "d1/f0", Limited: true, Beyond: true, Code: client.Denied, Message: "d1/f0 is not opened"})
 	s.absence = s.call(Call{Kind: kindRead, Path: "d0/f0", Limited: true, Code: client.NotFound, Message: "there is no d0/f0"})
+	s.noLog = s.call(Call{Kind: kindLog, Pin: 4, Path: "d0/", Limited: true, Code: client.NotFound, Message: "there is nothing at d0/"})
 	s.list(Call{Final: true, Pin: 4, Version: 4}, s.grown, file, File{"c", 3, 20}, File{"lock", 2, 30})
 	s.whole = s.read(Call{Final: true, Pin: 4, Version: 4}, file, grown)
 	return s
@@ -47,6 +48,8 @@ func TestDoctoredAppendsLabelsAndLimitsAreCaught(t *testing.T) {
 		"a snapshot has gained a label":         {labelled, func(s *appendix) { s.Labels = map[string]map[string]string{"paper": {"a": "b"}} }},
 		"a tenant learns that a file is absent": {limited, func(s *appendix) { s.beyond.Code = client.NotFound }},
 		"a tenant's error names another folder": {limited, func(s *appendix) { s.absence.Message = "d2/f1 is in the way" }},
+		"a path that exists has no log":         {trueErrors, func(s *appendix) { s.noLog.Path = "lock" }},
+		"a deleted path has lost its log":       {trueErrors, func(s *appendix) { s.noLog.Path = "b" }},
 		"a tenant is denied its own folder":     {trueErrors, func(s *appendix) { s.absence.Code = client.Denied }},
 	} {
 		t.Run(name, func(t *testing.T) {

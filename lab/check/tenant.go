@@ -177,3 +177,22 @@ func (c *checker) checkFoldersLog(call *Call) {
 		}
 	}
 }
+
+// folderMayBeForgotten reports whether a folder's log may be not_found: the folder is empty, and every version that changed it may
+// have expired.
+func (c *checker) folderMayBeForgotten(log *Call) bool {
+	if log.Path == "" || log.Pin == 0 {
+		return false
+	}
+	for path := range c.model[log.Pin] {
+		if strings.HasPrefix(path, log.Path) {
+			return false
+		}
+	}
+	for version := log.Pin; version > 0; version-- {
+		if c.model.changes(log.Path, version) {
+			return c.mayHaveExpired(version, log.End)
+		}
+	}
+	return true
+}
