@@ -64,6 +64,18 @@ func (r *replica) toldWanted() uint64 {
 	return 0
 }
 
+// hearWanted takes what a heartbeat says, unless that lies before this log. A new leader knows nothing of a follower that is away,
+// and asks for all of its own log. One that begins a little later would seem to be of no use, though it has all that is really missed.
+func (r *replica) hearWanted(after uint64) {
+	if after != 0 {
+		first, _ := r.entries.FirstIndex()
+		if after+1 < first {
+			return
+		}
+	}
+	r.wanted.Store(after)
+}
+
 // keptAllowance is how much may be kept just now.
 func (h *Host) keptAllowance() int64 {
 	if !h.keepsLog() || h.DiskFull() || h.log.Entries() > maxKeptEntries {

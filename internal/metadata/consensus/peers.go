@@ -371,7 +371,7 @@ func (r *replica) hearLeader(m *consensuspb.Message) {
 	r.silentTicks = 0
 	if raftpb.MessageType(m.Type) == raftpb.MsgHeartbeat {
 		r.outage.told = m.Outage
-		r.wanted.Store(m.Wanted)
+		r.hearWanted(m.Wanted)
 	}
 	if kind := raftpb.MessageType(m.Type); kind == raftpb.MsgApp && (r.promotesEarly(m) || !r.takes(m)) ||
 		kind == raftpb.MsgHeartbeat && !r.checkHeartbeat(m) {
