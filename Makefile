@@ -86,10 +86,10 @@ test-packages: tested-programs
 
 # Here a process's clock slows down while it computes (lab/simulation/toolchain), so each test has a process to itself.
 # Few threads, and shadow memory that is cleared rather than mapped anew, save a quarter of the CPU (journal 450).
-# ONLY names packages, here and for test-packages.
+# A process lingers, for the races of goroutines that outlive their test. ONLY names packages, here and for test-packages.
 test-race: tested-programs
 	mkdir -p bin/_race && go run ./lab/simulation/toolchain/race-overlay bin/_race
-	TEST_ENV='GOMAXPROCS=4 GORACE=clear_shadow_mmap_threshold=4194304,atexit_sleep_ms=0' scripts/in-memory.sh $(IN_PARTS) $$((2 * $(CORES))) 1 \
+	TEST_ENV='GOMAXPROCS=4 GORACE=clear_shadow_mmap_threshold=4194304,atexit_sleep_ms=200' scripts/in-memory.sh $(IN_PARTS) $$((2 * $(CORES))) 1 \
 		'-race -overlay $(CURDIR)/bin/_race/overlay.json' '-test.timeout $(TEST_TIMEOUT) -test.parallel 4' $(or $(ONLY),$(RACING))
 
 # The runs under load and random faults keep their data on the real disk, whose syncs take time.

@@ -1,6 +1,6 @@
 # 450. Tests that do not depend on the machine's speed
 
-**Problem.** `make test` failed four times running, each time in other tests under the race detector, and never for a data race. Most had met a timeout of the product.
+**Problem.** `make test` failed in three runs in a row under the race detector, mostly in other tests each time, and never for a data race. Most had met a timeout.
 That stage took 14,500 CPU-seconds and 1,210 s. Every figure below comes from a machine with a load of 100 to 360 on its 32 cores, so only CPU-seconds and outcomes mean much.
 
 ## Was the product wrong?
@@ -50,15 +50,19 @@ The race stage now shares the first step with all other work that has no limit i
 
 ## What repeating the tests found
 
-To the tests the new clock is a quicker machine, which brought two races out. A third test failed by chance alone.
+To the tests the new clock is a quicker machine, which brought two races out. Two more tests failed when they were repeated.
 
 | test | failed | cause | change | after |
 | --- | --- | --- | --- | --- |
 | `AGatewayThatRestartsWhileTheRootIsDown…` | 3 of 24 | The test. It stopped a namespace's majority before that had named notaries among the newcomers, and then no snapshot reads. | It waits for the naming. | 0 of 40 |
 | `AClusterThatClientsHaveFilledRepairsAStore` | once; 0 of 40 without the detector | **The product.** Stores kept 4.75 MiB, which is four shards, so rounding ate the slack. On a model of the map, up to 5% of full cells with disks of 24 shards had no place for a shard, and none of 80 with 200. | Room of under 8 MiB grows by up to a half. | 0 of 40 |
 | `DisksOfMixedSizesAndNewCellsEvenOut` | 22 of 144 | **The product.** Two cells' means may be 5 points apart, and each cell's stores too. If those lie askew, the extremes are 11 apart, and the manual promises 10. | Such cells count as uneven. | 0 of 120 |
+| `TheLogThatAFollowerMissesOutlastsRestarts…` | 5 of 820 | **The product.** A new leader asks for all of its own log for a follower that is away. Another follower, whose log began a little later, took it for too late and dropped all. One of the five was a snapshot beside two long logs, and was not traced. | A follower ignores a wish that lies before its log. | 0 of 900 |
 
 For the second, more room at every size left no shard homeless in 2,600 runs of the model, by the square root of the shards' number. But it cost disks of mixed sizes two points of their room, and was not taken.
 So five disks of 48 shards each still fail in about 1 run of 30.
+
+At a load of over 200, three tests of real processes failed once each, and were left as they are: the busy folder's limit of 3 s, `TestADeadNodesReplicasAreReplaced…`
+with commits that were `unavailable`, and Python's download that is killed half way, which had got further than 70%. Starvation is inferred.
 
 The tests of the mount and of the GeoTIFF viewer run here, and pass.
