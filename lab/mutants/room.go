@@ -26,5 +26,7 @@ func roomClauses() []clause {
 			"storage/store/replay.go", "a.unread = !whole", "a.unread = !whole && false"),
 		inCluster("keep-the-trash-of-a-refused-namespace", "TestANearlyFullClusterRefusesItsLargestNamespaceFirst",
 			"storage/store/tidy.go", "usedForEachFree = 14", "usedForEachFree = 1 << 40"),
+		inFile("rest-the-trash-behind-the-room-for-repair", "TestTheTrashIsEmptiedByWhatIsFreeForClients",
+			"storage/store/room.go", " - d.holdings.keptBytes()", ""),
 	}
 }

@@ -1,9 +1,13 @@
 package store
 
-import "github.com/tidewater-imaging/varve/internal/base/machine"
+import (
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tidewater-imaging/varve/internal/base/machine"
+)
 
 const (
-	// A disk is pressed when the room beyond its reserve is under one part in pressedParts, and under pressedBytes.
+	// A disk is pressed when the room for clients is under one part in pressedParts, and under pressedBytes.
 	pressedParts = 20
 	pressedBytes = 4 << 30
 	// One part in spareParts of the log is set aside, for when others have taken the reserve too: a rewrite
@@ -16,7 +20,12 @@ func (d *disk) pressed() bool {
 		return true
 	}
 	usage, err := d.fs.GetDiskUsage(d.dir)
-	return err == nil && int64(usage.AvailBytes)-d.reserveBytes <= min(int64(usage.TotalBytes/pressedParts), pressedBytes)
+	return err == nil && d.clientsBytes(usage) <= min(int64(usage.TotalBytes/pressedParts), pressedBytes)
+}
+
+// clientsBytes leaves out the reserve, and the room that is kept for repair. It may be negative.
+func (d *disk) clientsBytes(usage vfs.DiskUsage) int64 {
+	return int64(usage.AvailBytes) - d.reserveBytes - d.holdings.keptBytes()
 }
 
 // availableBytes includes the reserve. A disk that cannot tell is simply tried.

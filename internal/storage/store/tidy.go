@@ -182,5 +182,5 @@ func (s *Store) Overdue(trashFor time.Duration) time.Duration {
 func (s *Store) Pressed() bool {
 	const usedForEachFree = 14
 	usage, err := s.disk.fs.GetDiskUsage(s.disk.dir)
-	return s.disk.pressed() || err == nil && int64(usage.UsedBytes/usedForEachFree) > int64(usage.AvailBytes)-s.disk.reserveBytes
+	return s.disk.pressed() || err == nil && int64(usage.UsedBytes/usedForEachFree) > s.disk.clientsBytes(usage)
 }
