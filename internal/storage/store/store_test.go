@@ -301,7 +301,10 @@ func TestAClosedStoreHoldsNoFileAndNeverSaysNotFound(t *testing.T) {
 	}
 	body, sender := io.Pipe()
 	stalled := make(chan error, 1)
-	go func() { stalled <- r.store.putLarge(t.Context(), nameOf(8), SmallBytes+1, asClient, body) }()
+	go func() {
+		stalled <- r.store.putLarge(t.Context(), nameOf(8), SmallBytes+1, asClient, body)
+		_, _ = io.Copy(io.Discard, body) // It may refuse before it has read everything.
+	}()
 	data := content(8, SmallBytes+1)
 	_, err := sender.Write(seedOf(nameOf(8)).sums(data))
 	must(t, err)
