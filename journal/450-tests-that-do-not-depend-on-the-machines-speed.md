@@ -50,7 +50,7 @@ The race stage now shares the first step with all other work that has no limit i
 
 ## What repeating the tests found
 
-To the tests the new clock is a quicker machine, which brought two races out. Two more tests failed when they were repeated.
+To the tests the new clock is a quicker machine, which brought two races out. Three more tests failed when they were repeated.
 
 | test | failed | cause | change | after |
 | --- | --- | --- | --- | --- |
@@ -58,6 +58,7 @@ To the tests the new clock is a quicker machine, which brought two races out. Tw
 | `AClusterThatClientsHaveFilledRepairsAStore` | once; 0 of 40 without the detector | **The product.** Stores kept 4.75 MiB, which is four shards, so rounding ate the slack. On a model of the map, up to 5% of full cells with disks of 24 shards had no place for a shard, and none of 80 with 200. | Room of under 8 MiB grows by up to a half. | 0 of 40 |
 | `DisksOfMixedSizesAndNewCellsEvenOut` | 22 of 144 | **The product.** Two cells' means may be 5 points apart, and each cell's stores too. If those lie askew, the extremes are 11 apart, and the manual promises 10. | Such cells count as uneven. | 0 of 120 |
 | `TheLogThatAFollowerMissesOutlastsRestarts…` | 5 of 820 | **The product.** A new leader asks for all of its own log for a follower that is away. Another follower, whose log began a little later, took it for too late and dropped all. One of the five was a snapshot beside two long logs, and was not traced. | A follower ignores a wish that lies before its log. | 0 of 900 |
+| `AClosedStoreHoldsNoFile…` | hung in 196 of 400 | The test. Since a large shard's steps became short, a closed store may refuse before it has read the body, and the write to the test's pipe never returned. | The rest is drained. | 0 of 300 |
 
 For the second, more room at every size left no shard homeless in 2,600 runs of the model, by the square root of the shards' number. But it cost disks of mixed sizes two points of their room, and was not taken.
 So five disks of 48 shards each still fail in about 1 run of 30.
