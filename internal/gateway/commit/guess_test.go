@@ -65,3 +65,41 @@ func TestACopyThatWentByAGuessIsVerifiedAgainIfItsBytesLieElsewhere(t *testing.T
 		}
 	}
 }
+
+// Whatever happens to a source between the guess and the entry, the copy has the bytes that the source has by then, or is refused.
+func TestACopyThatWentByAGuessTakesWhatItsSourceHasBecome(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, nil, 0)
+	for name, c := range map[string]struct{ before, after []byte }{
+		"made":    {nil, random(100)},
+		"filled":  {[]byte{}, random(100)},
+		"emptied": {random(100), []byte{}},
+		"changed": {random(100), random(100)},
+		"deleted": {random(100), nil},
+	} {
+		if c.before != nil {
+			r.put(Destination{}, name, c.before)
+		}
+		p, land := r.guessed(copyOf(name, name+"-copy", false))
+		if c.after == nil {
+			r.mustChange("", &varvepb.Change{Path: name, Op: &varvepb.Change_Delete{Delete: &varvepb.Delete{}}})
+			r.wantCode(name, land(), errs.NotFound)
+			continue
+		}
+		r.put(Destination{}, name, c.after)
+		must(t, land())
+		if p.triesLeft == maxTriedAgain {
+			t.Errorf("a source that was %s has not been read", name)
+		}
+		r.wantFile(name+"-copy", c.after)
+	}
+}
+
+func TestACopyThatGuessedItsSourceAbsentIsNotMadeOfRottenBytes(t *testing.T) {
+	t.Parallel()
+	r, data := newCopiesRig(t), random(1000)
+	_, land := r.guessed(copyOf("a", "b", false))
+	r.put(Destination{}, "a", data)
+	r.rotEverywhere(data[:32])
+	r.wantCode("the copy", land(), errs.Damaged)
+}

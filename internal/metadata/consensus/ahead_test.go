@@ -19,7 +19,7 @@ func (s *stage) countAhead(n int) int {
 
 func TestAResultIsCheckedBeforeAnyFollowerHasHeardOfItsCommit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s, leader, a, b := newCheckedStage(t)
+		s, leader, a, b := newCheckedStage(t, 3)
 		before := s.status(leader, 1).Commit
 		s.deliver(func(l letter) bool { return l.message.Commit <= before })
 		must(t, <-s.beginChecked(leader))
@@ -32,7 +32,7 @@ func TestAResultIsCheckedBeforeAnyFollowerHasHeardOfItsCommit(t *testing.T) {
 }
 
 func TestWhatIsAppliedAheadIsNeitherReadNorAnsweredNorKeptUntilItIsNoted(t *testing.T) {
-	onStrictStage(t, 3, 8, 1, func(s strictStage) {
+	onStrictStageAt(t, 3, 3, 8, 1, func(s strictStage) {
 		before := s.applied(1)
 		resume := s.stallANote()
 		for _, n := range upTo(3) {
@@ -59,7 +59,7 @@ func (s *stage) loseAnEntry(leader int) (next int) {
 
 func TestEntriesThatWereAppliedAheadAndAreReplacedLeaveNoTrace(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s, leader, _, _ := newCheckedStage(t)
+		s, leader, _, _ := newCheckedStage(t, 3)
 		s.loseAnEntry(leader)
 		s.deliverAll()
 		s.commit(1, 3, 0)
@@ -69,7 +69,7 @@ func TestEntriesThatWereAppliedAheadAndAreReplacedLeaveNoTrace(t *testing.T) {
 
 func TestAnEntryThatFailsAheadAndIsReplacedStopsNoReplica(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s, leader, _, _ := newCheckedStage(t)
+		s, leader, _, _ := newCheckedStage(t, 3)
 		opens := s.nodes[leader].opens.Load()
 		s.nodes[leader].poison.Store(s.last.Load() + 1)
 		s.cutOff(leader)
@@ -83,7 +83,7 @@ func TestAnEntryThatFailsAheadAndIsReplacedStopsNoReplica(t *testing.T) {
 
 func TestASumOfAnotherTermsEntryConfirmsNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s, leader, a, _ := newCheckedStage(t)
+		s, leader, a, _ := newCheckedStage(t, 3)
 		s.deliver(func(l letter) bool { return l.message.Sums == nil })
 		done := s.beginChecked(leader)
 		s.passTicks(leader, 1)
@@ -104,7 +104,7 @@ func TestASumOfAnotherTermsEntryConfirmsNothing(t *testing.T) {
 
 func TestALeaderThatStepsDownForgetsTheSumsOfItsUncommittedEntries(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s, leader, _, _ := newCheckedStage(t)
+		s, leader, _, _ := newCheckedStage(t, 3)
 		s.deliver(func(l letter) bool { return l.kind != raftpb.MsgAppResp })
 		s.beginChecked(leader)
 		s.passTicks(leader, 1)

@@ -10,14 +10,24 @@ import (
 )
 
 // newCheckedStage returns a group whose machines all give the same sums, its leader, and its followers.
-func newCheckedStage(t *testing.T) (s *stage, leader, a, b int) {
-	s = newStage(t, 3, Config{Beat: time.Millisecond, Tick: defaultTick, AtLevelThree: always}, 1, 2, 3)
+func newCheckedStage(t *testing.T, level int) (s *stage, leader, a, b int) {
+	s = newStage(t, 3, Config{Beat: time.Millisecond, Tick: defaultTick, AtLevelThree: isThree(level)}, 1, 2, 3)
 	for _, node := range s.nodes[1:] {
 		node.sum.Store(1)
 	}
 	leader = s.leader(1)
 	a, b = others(leader)
 	return s, leader, a, b
+}
+
+func onCheckedStage(t *testing.T, play func(t *testing.T, s *stage, leader, a, b int)) {
+	for _, level := range bothLevels {
+		synctest.Test(t, func(t *testing.T) {
+			t.Logf("at level %d", level)
+			s, leader, a, b := newCheckedStage(t, level)
+			play(t, s, leader, a, b)
+		})
+	}
 }
 
 func (s *stage) beginChecked(n int) <-chan error {
@@ -27,8 +37,7 @@ func (s *stage) beginChecked(n int) <-chan error {
 }
 
 func TestAResultWaitsForASumAndOneThatWasLostIsAskedFor(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s, leader, _, _ := newCheckedStage(t)
+	onCheckedStage(t, func(t *testing.T, s *stage, leader, _, _ int) {
 		s.deliver(func(l letter) bool { return l.message.Sums == nil })
 		done := s.beginChecked(leader)
 		if s.passTicks(leader, 4*askTicks); len(done) > 0 {
@@ -40,8 +49,7 @@ func TestAResultWaitsForASumAndOneThatWasLostIsAskedFor(t *testing.T) {
 }
 
 func TestAResultNeedsOneVoterThatAgrees(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s, leader, a, b := newCheckedStage(t)
+	onCheckedStage(t, func(t *testing.T, s *stage, leader, a, b int) {
 		s.nodes[a].sum.Store(2)
 		must(t, <-s.beginChecked(leader))
 		s.nodes[b].sum.Store(2)
@@ -52,8 +60,7 @@ func TestAResultNeedsOneVoterThatAgrees(t *testing.T) {
 }
 
 func TestACopyOfRowsThatAreInDoubtConfirmsNothing(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s, leader, a, b := newCheckedStage(t)
+	onCheckedStage(t, func(t *testing.T, s *stage, leader, a, b int) {
 		s.nodes[a].sum.Store(2)
 		s.host(b).replica(1).digests.origin.Store(uint64(id(leader)))
 		must(t, <-s.beginChecked(leader))

@@ -126,7 +126,7 @@ func (o *office) open() {
 	net := o.s.mesh.Net(uint32(o.node))
 	n := notary.Open(notary.Config{
 		FS: o.fs, Dir: "/", MustExist: o.stop != nil, Net: net, Log: slog.New(slog.DiscardHandler),
-		Deleted: func(group uint64) bool { return group == deletedGroup },
+		Deleted: func(group uint64) bool { return group == deletedGroup }, AtLevelThree: o.s.officesAtLevelThree,
 	})
 	o.mu.Lock()
 	o.notary = n

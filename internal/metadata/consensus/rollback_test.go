@@ -19,6 +19,8 @@ type stage struct {
 	rule atomic.Pointer[func(letter) bool]
 	// voterOffices share their nodes' disks.
 	voterOffices map[int]*office
+	// officesAtLevelThree is for those that are opened from now on. Nil means that they are.
+	officesAtLevelThree func() bool
 
 	mu      sync.Mutex
 	letters []letter // all that have reached a node, delivered or not

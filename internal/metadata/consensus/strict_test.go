@@ -28,8 +28,18 @@ func upTo(last int) (nodes []int) {
 	return nodes
 }
 
+// bothLevels are those that a cluster of this build can be at. Level 2 applies nothing ahead, and its notaries have other files.
+var bothLevels = []int{2, 3}
+
+func isThree(level int) func() bool { return func() bool { return level >= 3 } }
+
 func newStageOfOffices(t *testing.T, voters, nodes int) strictStage {
-	s := strictStage{newStage(t, nodes, Config{AtLevelThree: always}, upTo(voters)...), map[int]*office{}}
+	return newStageOfOfficesAt(t, 3, voters, nodes)
+}
+
+func newStageOfOfficesAt(t *testing.T, level, voters, nodes int) strictStage {
+	s := strictStage{newStage(t, nodes, Config{AtLevelThree: isThree(level)}, upTo(voters)...), map[int]*office{}}
+	s.officesAtLevelThree = isThree(level)
 	for _, n := range upTo(nodes) {
 		s.offices[n] = s.openOffice(n)
 	}
@@ -37,9 +47,15 @@ func newStageOfOffices(t *testing.T, voters, nodes int) strictStage {
 }
 
 func onStrictStage(t *testing.T, voters, nodes, silent int, play func(s strictStage)) {
-	t.Run(fmt.Sprintf("%d voters of %d, %d silent", voters, nodes, silent), func(t *testing.T) {
+	for _, level := range bothLevels {
+		onStrictStageAt(t, level, voters, nodes, silent, play)
+	}
+}
+
+func onStrictStageAt(t *testing.T, level, voters, nodes, silent int, play func(s strictStage)) {
+	t.Run(fmt.Sprintf("%d voters of %d, %d silent, level %d", voters, nodes, silent, level), func(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
-			s := newStageOfOffices(t, voters, nodes)
+			s := newStageOfOfficesAt(t, level, voters, nodes)
 			set := strictSet("abcdefghijkl"[:nodes], quorum.Silence{Nodes: silent})
 			s.eventually("the notaries are named", func() bool { return s.host(s.leader(1)).NameNotaries(t.Context(), 1, set) == nil })
 			s.letNode1Lead(voters)
