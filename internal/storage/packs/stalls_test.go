@@ -5,9 +5,12 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
@@ -100,4 +103,19 @@ func TestWritesThatGoRoundStallsKeepTheirZonesAndNameEveryShardThatTheySent(t *t
 			}
 		})
 	}
+}
+
+// The store's second answer is sound, so all stores have answered. Its first never comes.
+func TestALateVerificationIsNotReplacedByOneThatTooFewStoresConfirm(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, p := newHastyRig(t, stripe())
+		var reads atomic.Int64
+		defer r.holdDisks(func(node uint32, op errorfs.Op) bool {
+			return node == p.Shards[0].Node && op.Kind == errorfs.OpFileReadAt && reads.Add(1) == 1
+		})()
+		lacking := p.without(only(1) | only(2) | only(3) | only(4))
+		if r.RangesRead(namespace, []*blockpb.Pack{lacking.Pack}, []uint32{0, 100}) || reads.Load() < 2 {
+			t.Errorf("five shards have passed for a stripe of six, or %d reads show no second question", reads.Load())
+		}
+	})
 }
