@@ -81,7 +81,7 @@ This index has the main decisions that stand. The other entries are refinements,
 | An entry is applied while it is being committed, and its writes are kept aside. | [371](371-applying-ahead.md) |
 | A leader that is lost is told from one that is overloaded, and its successor tells the gateways. | [372](372-losing-a-leader.md) |
 | Notes go to the notaries whose mean delay is least. | [373](373-the-quickest-notaries.md) |
-| A leader whose log trails hands over, and reads for a returning follower a little at a time. | [374](374-slow-leaders-and-returning-followers.md) |
+| A leader whose log trails hands over, and reads for a returning follower a little at a time. | [374](374-slow-leaders-and-returning-followers.md), [379](379-checking-the-shorter-waits.md) |
 | Namespaces share homes. | [61](61-homes.md) |
 | Rows live in hashed pages in memory, with a redo log. | [190](190-rows-in-hashed-pages.md), [191](191-a-redo-log-of-net-changes.md) |
 | Admission follows the delay, for each access key and namespace. | [62](62-admission.md) |
