@@ -129,6 +129,7 @@ This index has the main decisions that stand. The other entries are refinements,
 | --- | --- |
 | One checker judges every kind of run. | [34](34-one-checker.md) |
 | Whole nodes run in a simulation that a seed replays. | [36](36-simulation.md) |
+| The checker and the simulation make the requests of each feature. | [456](456-new-requests-in-the-checker.md) |
 | Mutants show that the checks can fail. | [39](39-mutants.md) |
 | A tester who wrote none of the code checks the promises and the upgrade. | [361](361-the-promises-and-the-upgrade-at-level-3.md) |
 | Cheap guards catch whole kinds of bug, and each open bug has a test. | [321](321-three-guards.md) |
