@@ -13,6 +13,9 @@ const (
 	// A few jobs that ask in a loop would else wait for company that never comes.
 	fewRequests                    = 4
 	perRequest, perRequestInAQueue = 100 * time.Microsecond, 500 * time.Microsecond
+	// A batch passes three syncs in a row, and often waits for a fourth. So a beat of that many is no longer than its round, and
+	// costs jobs that ask in a loop little.
+	syncsPerBeat = 4
 )
 
 // Load is what a gateway knows of one kind of request.
@@ -22,6 +25,8 @@ type Load struct {
 	Queue time.Duration
 	// Strain is how short of cores the gateway itself is, from 0 to 1.
 	Strain float64
+	// Sync is how long the disk of the gateway's own node takes for one, or 0 if that is not known.
+	Sync time.Duration
 }
 
 // Length chooses a beat, from a quarter of the usual one to MostBeats of it. It is 0 while requests are few and nothing is
@@ -36,5 +41,14 @@ func Length(usual time.Duration, l Load) time.Duration {
 	// A gateway whose own cores are all in use sees little of a queue, since its quickest batches still slip through.
 	atFullStrain := max(min(usual, usual*time.Duration(l.UnderWay-1)/fewRequests), min(3*usual, company*perRequestAtFullStrain))
 	forStrain := time.Duration(l.Strain * float64(atFullStrain))
-	return step(usual, max(forRate, forQueue, forStrain))
+	return step(usual, max(forRate, forQueue, forStrain, l.forDisk(usual, company)))
+}
+
+// forDisk is for requests that come faster than the disk syncs. Each sync writes a page or two besides its payload, and a disk that
+// does little else shows no queue, since the quickest batch still finds it free (journal 387).
+func (l Load) forDisk(usual, company time.Duration) time.Duration {
+	if 2*time.Duration(l.PerSecond)*l.Sync < time.Second {
+		return 0
+	}
+	return min(syncsPerBeat*l.Sync, 2*usual, company*perRequestInAQueue)
 }
