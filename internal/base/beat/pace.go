@@ -13,9 +13,8 @@ const (
 	// A few jobs that ask in a loop would else wait for company that never comes.
 	fewRequests                    = 4
 	perRequest, perRequestInAQueue = 100 * time.Microsecond, 500 * time.Microsecond
-	// A batch passes three syncs in a row, and often waits for a fourth. So a beat of that many is no longer than its round, and
-	// costs jobs that ask in a loop little.
-	syncsPerBeat = 4
+	// A beat of so many syncs' time leaves the disk idle for most of it, since a batch passes three or four.
+	syncsPerBeat, perRequestAtADisk = 12, 1500 * time.Microsecond
 )
 
 // Load is what a gateway knows of one kind of request.
@@ -50,5 +49,5 @@ func (l Load) forDisk(usual, company time.Duration) time.Duration {
 	if 2*time.Duration(l.PerSecond)*l.Sync < time.Second {
 		return 0
 	}
-	return min(syncsPerBeat*l.Sync, 2*usual, company*perRequestInAQueue)
+	return min(syncsPerBeat*l.Sync, 2*usual, company*perRequestAtADisk)
 }
