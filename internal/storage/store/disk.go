@@ -62,6 +62,7 @@ type disk struct {
 	churnBytes atomic.Int64 // of records that were put or purged
 	quiet      atomic.Bool  // there has been little of that lately
 	busy       atomic.Bool  // or much
+	surging    atomic.Bool  // or as much in the last tick as would make it busy, if that went on
 	spare      []string     // files of ballast that the tidier may give up; only it uses them
 }
 

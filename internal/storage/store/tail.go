@@ -40,8 +40,11 @@ func (t *tail) checkpoint() checkpoint { return t.reach(t.life, t.end) }
 
 // wantsZeros is false where they would cost the disk more than they save each sync. Few wait for the syncs of the other
 // ends, and an unused part of their segments would be the very waste that records are moved to be rid of.
+//
+// A store takes seconds to count as busy. Until then it would write ever larger blanks, just as the disk meets a new load (journal 387).
 func (t *tail) wantsZeros() bool {
-	return t.life == Young && t.typicalBytes < bulkyBytes && !t.disk.busy.Load()
+	loaded := t.disk.busy.Load() || t.disk.surging.Load()
+	return t.life == Young && t.typicalBytes < bulkyBytes && !loaded
 }
 
 // room returns how many bytes write can take.

@@ -84,16 +84,22 @@ func (t *tidier) closeIdleFiles() {
 func passing(err error) bool { return errs.Is(err, errs.Full) || errs.Is(err, errs.Overloaded) }
 
 func (t *tidier) catchUp(ctx context.Context) error {
-	// Churn counts a shard when it comes and when it goes.
-	churn := t.disk.churnBytes.Load()
-	t.recentBytes, t.recentMark = t.recentBytes-t.recentBytes/recentTicks+(churn-t.recentMark)/2, churn
-	t.disk.busy.Store(t.recentBytes >= busyBytes)
+	t.noticeLoad()
 	for ctx.Err() == nil {
 		if more, err := t.step(ctx, t.noticeQuiet()); err != nil || !more {
 			return err
 		}
 	}
 	return nil
+}
+
+// noticeLoad is for each tick. Churn counts a shard when it comes and when it goes.
+func (t *tidier) noticeLoad() {
+	churn := t.disk.churnBytes.Load()
+	tickBytes := (churn - t.recentMark) / 2
+	t.recentBytes, t.recentMark = t.recentBytes-t.recentBytes/recentTicks+tickBytes, churn
+	t.disk.busy.Store(t.recentBytes >= busyBytes)
+	t.disk.surging.Store(tickBytes >= busyBytes/recentTicks)
 }
 
 func (t *tidier) noticeQuiet() bool {
