@@ -20,7 +20,6 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/tidewater-imaging/varve/internal/base/beat"
 	"github.com/tidewater-imaging/varve/internal/base/stages"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/gateway/admit"
@@ -68,8 +67,6 @@ type Config struct {
 	TransactionLife time.Duration
 	// Beat is how long a busy gateway gathers small publishes. 0 means commit.DefaultBeat.
 	Beat time.Duration
-	// Disk, if not nil, follows the syncs of the node's own store. The beat is longer while those are slow.
-	Disk *beat.Disk
 	// Cores is how many the node has. 0 means many.
 	Cores int
 	// QueueDelay is the mean delay at which the commits of an overloaded namespace are held. 0 means admit.DefaultQueueDelay.
@@ -111,7 +108,7 @@ func New(c Config) *Gateway {
 	g.Reads = read.New(g.Namespaces, c.Meta, stores, g.Limits, g.Records)
 	g.Commits = commit.New(commit.Config{
 		Net: c.Net, Meta: c.Meta, Packs: stores, Namespaces: g.Namespaces, Limits: g.Limits, Records: g.Records, Log: c.Log,
-		Spool: c.Spool, Cores: c.Cores, LeaseLife: leaseLife, TransactionLife: c.TransactionLife, Beat: c.Beat, Disk: c.Disk,
+		Spool: c.Spool, Cores: c.Cores, LeaseLife: leaseLife, TransactionLife: c.TransactionLife, Beat: c.Beat,
 	})
 	ctx, stop := context.WithCancel(context.Background())
 	g.stopMeter, g.Commits.OnWritten = stop, heal.New(ctx, g.Commits, g.Reads, c.Log).Offer

@@ -19,7 +19,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidewater-imaging/varve/internal/base/ballast"
-	"github.com/tidewater-imaging/varve/internal/base/beat"
 	"github.com/tidewater-imaging/varve/internal/base/build"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/stages"
@@ -77,7 +76,6 @@ type node struct {
 	ownFS      *watchedFS
 	times      stages.Times
 	storeSyncs limp.Delays
-	storeDisk  beat.Disk
 	ballast    []byte
 	// rolledBack is why this life must be a new incarnation, or nil. newborn says that it chose its disk's ID.
 	rolledBack *membership.RolledBack
@@ -143,7 +141,7 @@ func (n *node) openStore(identity *membershippb.Identity) (err error) {
 	}
 	dir := n.FS.PathJoin(n.Dir, storeFolder)
 	config := store.Config{FS: owingFS{n.storeFS, n}, Dir: dir, ReserveBytes: n.ReserveBytes, MustExist: identity.HasRun, Log: n.Log}
-	config.IndexMemoryBytes, config.Synced = n.TableMemoryBytes/indexShare, n.noteStoreSync
+	config.IndexMemoryBytes, config.Synced = n.TableMemoryBytes/indexShare, n.storeSyncs.Note
 	n.store, err = store.Open(config)
 	// The incarnation goes on, since a new one would cost the replicas and the other shards, which may be needed.
 	// A lone node has nobody to repair from, so it waits for the part to be put back.
@@ -259,7 +257,7 @@ func (n *node) live(ctx context.Context, front *front) error {
 		door := gateway.New(gateway.Config{
 			Net: parts.Net, Maps: parts.Maps, Meta: parts.Meta, MemoryBytes: n.GatewayMemoryBytes, FixedCacheBytes: n.fixedCacheBytes(), SmallCluster: n.SmallCluster, Deposit: membership.Deposit,
 			LeaseLife: n.LeaseLife, TransactionLife: n.TransactionLife, Beat: n.Beat, Cores: int(n.record.Cores), QueueDelay: n.QueueDelay, Log: n.Log,
-			CheckNothingLeft: running.salvage.CheckNothingLeft, Notaries: n.witness.PresumedNotaries, Stages: &n.times, Disk: &n.storeDisk,
+			CheckNothingLeft: running.salvage.CheckNothingLeft, Notaries: n.witness.PresumedNotaries, Stages: &n.times,
 			Spool: &upload.Spool{FS: owingFS{n.FS, n}, Path: n.FS.PathJoin(n.Dir, spoolFile), ReserveBytes: n.ReserveBytes},
 		})
 		n.onClose(func() error { door.Close(); return nil })

@@ -6,7 +6,6 @@ import (
 	"runtime"
 	"runtime/debug"
 	"sync"
-	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/heap"
 	"github.com/tidewater-imaging/varve/internal/base/machine"
@@ -53,12 +52,4 @@ func (n *node) strainGauge() func() float64 {
 		return n.Strain
 	}
 	return new(machine.Strain).Measure
-}
-
-// noteStoreSync leaves the beat alone on a node that shares its process, as strainGauge does.
-func (n *node) noteStoreSync(took time.Duration) {
-	n.storeSyncs.Note(took)
-	if !n.SharesProcess {
-		n.storeDisk.Note(time.Now(), took)
-	}
 }

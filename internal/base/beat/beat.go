@@ -2,7 +2,7 @@
 // something only while those are short. So a beat follows what shows that, and never how long a round trip takes: distance is no
 // overload. Only time depends on this (journal 380).
 //
-// Only Disk has a lock. Each other type is guarded by its user's.
+// Nothing here has a lock. Each type is guarded by its user's.
 package beat
 
 import (

@@ -13,8 +13,6 @@ const (
 	// A few jobs that ask in a loop would else wait for company that never comes.
 	fewRequests                    = 4
 	perRequest, perRequestInAQueue = 100 * time.Microsecond, 500 * time.Microsecond
-	// A beat of so many syncs' time leaves the disk idle for most of it, since a batch passes three or four.
-	syncsPerBeat, perRequestAtADisk = 12, 1500 * time.Microsecond
 )
 
 // Load is what a gateway knows of one kind of request.
@@ -24,8 +22,6 @@ type Load struct {
 	Queue time.Duration
 	// Strain is how short of cores the gateway itself is, from 0 to 1.
 	Strain float64
-	// Sync is how long the disk of the gateway's own node takes for one, or 0 if that is not known.
-	Sync time.Duration
 }
 
 // Length chooses a beat, from a quarter of the usual one to MostBeats of it. It is 0 while requests are few and nothing is
@@ -40,14 +36,5 @@ func Length(usual time.Duration, l Load) time.Duration {
 	// A gateway whose own cores are all in use sees little of a queue, since its quickest batches still slip through.
 	atFullStrain := max(min(usual, usual*time.Duration(l.UnderWay-1)/fewRequests), min(3*usual, company*perRequestAtFullStrain))
 	forStrain := time.Duration(l.Strain * float64(atFullStrain))
-	return step(usual, max(forRate, forQueue, forStrain, l.forDisk(usual, company)))
-}
-
-// forDisk is for requests that come faster than the disk syncs. Each sync writes a page or two besides its payload, and a disk that
-// does little else shows no queue, since the quickest batch still finds it free (journal 387).
-func (l Load) forDisk(usual, company time.Duration) time.Duration {
-	if 2*time.Duration(l.PerSecond)*l.Sync < time.Second {
-		return 0
-	}
-	return min(syncsPerBeat*l.Sync, 2*usual, company*perRequestAtADisk)
+	return step(usual, max(forRate, forQueue, forStrain))
 }

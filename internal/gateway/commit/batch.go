@@ -38,7 +38,6 @@ type batcher struct {
 	pl     *Pipeline
 	usual  time.Duration
 	strain func() float64
-	disk   *beat.Disk
 
 	mu      sync.Mutex
 	waiting []*member
@@ -183,8 +182,7 @@ func (b *batcher) untilNextBatch() time.Duration {
 func (b *batcher) beatLength() time.Duration {
 	now := time.Now()
 	return beat.Length(b.usual, beat.Load{
-		PerSecond: b.publishes.PerSecond(now), UnderWay: int(b.inside.Load()), Queue: b.stores.Delay(now) + b.logs.Delay(now),
-		Strain: b.strain(), Sync: b.disk.Sync(now),
+		PerSecond: b.publishes.PerSecond(now), UnderWay: int(b.inside.Load()), Queue: b.stores.Delay(now) + b.logs.Delay(now), Strain: b.strain(),
 	})
 }
 

@@ -6,7 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tidewater-imaging/varve/internal/base/beat"
 	"github.com/tidewater-imaging/varve/internal/base/poison"
 	"github.com/tidewater-imaging/varve/internal/base/stages"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
@@ -33,8 +32,6 @@ type Config struct {
 	// Spool and Cores are those of upload.Uploader.
 	Spool *upload.Spool
 	Cores int
-	// Disk is that of gateway.Config.
-	Disk *beat.Disk
 
 	LeaseLife, TransactionLife, Beat time.Duration
 }
@@ -81,7 +78,7 @@ func New(c Config) *Pipeline {
 		readingTimeout:  bind.ProgressTimeout,
 		longestSilence:  longestSilence,
 	}
-	pl.batches = batcher{pl: pl, usual: cmp.Or(c.Beat, DefaultBeat), strain: c.Net.Strain, disk: c.Disk}
+	pl.batches = batcher{pl: pl, usual: cmp.Or(c.Beat, DefaultBeat), strain: c.Net.Strain}
 	pl.uploads = upload.Uploader{Limits: c.Limits, Packs: c.Packs, Leases: pl.leases, Spool: c.Spool, Cores: c.Cores, Busy: pl.batches.busy}
 	return pl
 }
