@@ -74,6 +74,23 @@ func TestNoZerosAreWrittenAheadOfBulkyWrites(t *testing.T) {
 	}
 }
 
+func TestNoZerosAreWrittenFromTheFirstTickOfASurgeUntilItEnds(t *testing.T) {
+	t.Parallel()
+	d := &disk{}
+	ticks, young := &tidier{disk: d}, &newTails(d, 0).ends[Young]
+	const surgeBytes = 2 * busyBytes / recentTicks
+	for _, tick := range []struct {
+		churnBytes int64
+		wantZeros  bool
+	}{{surgeBytes / 2, true}, {surgeBytes, false}, {surgeBytes, false}, {0, true}} {
+		d.churnBytes.Add(tick.churnBytes)
+		ticks.noticeLoad()
+		if got := young.wantsZeros(); got != tick.wantZeros || d.busy.Load() {
+			t.Errorf("after a tick of %d bytes, it wants zeros: %v, and is busy: %v", tick.churnBytes, got, d.busy.Load())
+		}
+	}
+}
+
 func TestLargeWritesGoInShortStepsOnlyBesideSmallShardsOnANimbleDisk(t *testing.T) {
 	t.Parallel()
 	var p pacing
