@@ -29,7 +29,7 @@ Zarr alone needs 0.8 s. The rest is spread thinly, so only several chunks in one
 
 ## Still missed, and not worked on
 
-The figures are those of [380](380-a-beat-only-while-something-is-short.md), and were not measured again.
+The figures are those of [380](380-a-beat-only-while-something-is-short.md), and were not measured again here. [387](387-where-the-bytes-and-syncs-go.md) has later ones.
 
 | target | now | what stands in the way |
 | --- | --- | --- |

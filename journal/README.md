@@ -74,6 +74,7 @@ This index has the main decisions that stand. The other entries are refinements,
 | --- | --- |
 | Commits travel in batches, on one beat for the whole cluster. | [60](60-batches-and-beats.md), [196](196-one-beat-for-the-cluster.md), [382](382-batching-writes-to-transactions.md), [386](386-a-thread-for-each-chunk.md) |
 | Nothing waits for a beat unless the rate is high, or cores or disks are short. | [380](380-a-beat-only-while-something-is-short.md) |
+| The redo log is compressed, a surge stops a store's zeros, and a slow disk alone lengthens no beat. | [387](387-where-the-bytes-and-syncs-go.md) |
 | Replicas vouch for a snapshot, and stores read while a fresh answer is confirmed. | [381](381-reads-in-fewer-round-trips.md) |
 | Slow stores are gone round early, within a budget, and jobs avoid a gateway that is cut off or starved. | [383](383-slow-stores-and-cut-gateways.md), [385](385-going-round-machines-that-stall.md) |
 | A small copy goes by one replica's word, and the log compares what the stores have read. | [384](384-a-copy-goes-by-a-guess.md) |
