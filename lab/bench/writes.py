@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Runs a workload on twelve new nodes, and says how many bytes and syncs a commit costs their disk, by kind of file.
 
-It counts by the kernel's trace points, so it sees any build alike. It needs root, perf, and an ext4 folder. Only the nodes are traced.
-What the kernel writes back by itself shows in the device's total alone, as does any other work on that disk.
+It counts by the kernel's trace points, so it sees any build alike. It needs root, perf, and an ext4 folder.
+Only the nodes are traced. What the kernel writes back by itself shows in the device's total alone, as does any other work there.
 """
 
 import argparse
@@ -86,15 +86,19 @@ def main() -> None:
     with tempfile.TemporaryDirectory(dir=args.folder) as work, tempfile.TemporaryDirectory(dir="/dev/shm") as memory:
         cluster, trace = Path(work) / "cluster", Path(memory) / "trace"
         with new_cluster(args.program, cluster, args.port, 0) as config:
-            load = [args.generator, "load", args.workload, "--config", str(config), "--json", "--data", args.data, "--keep", "k", "--read-back", "3000"]
+            load = [args.generator, "load", args.workload, "--config", str(config), "--json"]
+            load += ["--data", args.data, "--keep", "k", "--read-back", "3000"]
             subprocess.run([*load, "--load", "0.01", "--duration", "1s"], check=True, stdout=subprocess.DEVNULL)
             time.sleep(5)
             os.sync()
             nodes = ",".join(str(node["pid"]) for node in json.loads(config.read_text())["nodes"])
-            with subprocess.Popen(["perf", "record", "-q", "-N", "-B", "-m", "1024", "-o", trace, "-e", EVENTS, "-p", nodes]) as perf:
+            record = ["perf", "record", "-q", "-N", "-B", "-m", "1024", "-o", str(trace), "-e", EVENTS, "-p", nodes]
+            with subprocess.Popen(record) as perf:
                 try:
                     before = device_bytes(cluster)
-                    done = subprocess.run([*load, "--load", args.load, "--duration", args.duration], check=True, stdout=subprocess.PIPE)
+                    done = subprocess.run(
+                        [*load, "--load", args.load, "--duration", args.duration], check=True, stdout=subprocess.PIPE
+                    )
                     device = device_bytes(cluster) - before
                 finally:
                     perf.send_signal(signal.SIGINT)
@@ -107,10 +111,13 @@ def main() -> None:
             print(f"{kind}: {size / commits / 1e3:.2f} KB, {syncs[kind] / commits:.3f} syncs")
     for name, group in report["groups"].items():
         print(f"{name}: p50 {group['p50_ms']:.1f}, p99 {group['p99_ms']:.1f} ms")
-    print(f"{report['commits_per_s']:.0f} commits/s, holds {report['holds']}, wrong {report['wrong']}, {report['per_commit']['cpu_us']:.0f} us of CPU")
-    print("means, ms:", *(f"{name} {stage['mean_ms']:.1f}" for name, stage in report.get("stages", {}).items() if name.startswith(("write", "sync"))))
-    print(f"re-coded {report['recoded_bytes'] / commits / 1e3:.2f} KB, {report['per_commit']['messages']:.2f} messages")
-    print(f"a commit: {device / commits / 1e3:.1f} KB on the device, {written.total() / commits / 1e3:.1f} traced, {syncs.total() / commits:.3f} syncs")
+    cost = report["per_commit"]
+    means = {name: stage["mean_ms"] for name, stage in report.get("stages", {}).items() if name.startswith(("write", "sync"))}
+    print(f"{report['commits_per_s']:.0f} commits/s, holds {report['holds']}, wrong {report['wrong']}")
+    print("means, ms:", *(f"{name} {mean:.1f}" for name, mean in means.items()))
+    print(f"a commit: {cost['cpu_us']:.0f} us of CPU, {cost['messages']:.2f} messages, {syncs.total() / commits:.3f} syncs")
+    print(f"re-coded {report['recoded_bytes'] / commits / 1e3:.2f} KB")
+    print(f"{device / commits / 1e3:.1f} KB on the device, {written.total() / commits / 1e3:.1f} traced")
 
 
 if __name__ == "__main__":
