@@ -11,7 +11,7 @@ install = @tool=.tools/$(notdir $(firstword $(subst @, ,$(1)))); \
 	go version -m $$tool 2>/dev/null | awk '$$1 == "mod" { print $$3 }' | grep -qxF $(lastword $(subst @, ,$(1))) || \
 	{ echo go install $(1); GOBIN="$(CURDIR)/.tools" go install $(1); }
 
-.PHONY: test tested-programs test-build shiftable-build test-tools old-builds test-namespace test-histories test-lab test-packages test-race test-faults test-clusters
+.PHONY: test tested-programs test-build shiftable-build test-tools old-builds test-namespace test-histories test-lab test-packages test-race test-latency test-faults test-clusters
 .PHONY: build quick faults promise-check fuzz simulate mutants ordeal model seeds soak followers bench scale-bench peers lint alerts proto profile reference demo clean
 
 VERSION ?= $(shell git describe --tags --always --dirty 2>/dev/null)
@@ -34,7 +34,7 @@ quick:
 test:
 	scripts/need-spin.sh && scripts/need-etcd.sh
 	scripts/stages.sh 'test-race+test-namespace+test-lab+test-tools+old-builds+~test-histories+~model+~lint+~build+~test-build+~shiftable-build' \
-		test-packages test-faults+test-clusters
+		test-packages test-latency test-faults+test-clusters
 
 CORES = $(shell nproc)
 # No time-out of `go test` is to end a sound run on a slow host. It is there for the stacks of one that hangs.
@@ -97,10 +97,15 @@ FAULTS = ./test/promises ./test/faults
 test-faults:
 	$(TEST) -count=1 -p 1 $(FAULTS)
 
+# This test's point is how long a writer waits. Beside the other clusters, it would measure the wait for a core (journal 450).
+LATENCY = ^TestALargeCommitWithNoConditionSucceedsAtOneMomentInABusyFolder$$
+test-latency:
+	scripts/in-memory.sh $(TEST) -count=1 -run '$(LATENCY)' ./test/endtoend
+
 # Each package bounds its own clusters. The longest start first, so that the others do not end long before them.
 LONGEST = ./test/ordeal ./test/endtoend ./test/upgrade ./test/python ./test/healing
 test-clusters:
-	scripts/in-memory.sh $(TEST) -count=1 -p 3 $(LONGEST) $(call but,./test/...,$(FAULTS))
+	scripts/in-memory.sh $(TEST) -count=1 -p 3 -skip '$(LATENCY)' $(LONGEST) $(call but,./test/...,$(FAULTS))
 
 # The tests of healing, one at a time and under the whole of publish.json. LOAD should be at least half of what
 # `varve-lab load workloads/publish.json --find-max` finds on this machine. RUN picks tests by name.

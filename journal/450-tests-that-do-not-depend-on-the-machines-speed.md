@@ -63,7 +63,12 @@ To the tests the new clock is a quicker machine, which brought two races out. Th
 For the second, more room at every size left no shard homeless in 2,600 runs of the model, by the square root of the shards' number. But it cost disks of mixed sizes two points of their room, and was not taken.
 So five disks of 48 shards each still fail in about 1 run of 30.
 
-At a load of over 200, three tests of real processes failed once each, and were left as they are: the busy folder's limit of 3 s, `TestADeadNodesReplicasAreReplaced…`
+At a load of over 200, two tests of real processes failed once each, and were left as they are: `TestADeadNodesReplicasAreReplaced…`
 with commits that were `unavailable`, and Python's download that is killed half way, which had got further than 70%. Starvation is inferred.
+
+The busy folder's limit of 3 s failed in two runs of two, with 3.3 to 5.4 s. The stage of clusters alone makes a load of 200. By itself, the test's slowest writer took 0.20, 0.34 and 1.37 s,
+and at c68d27af 0.27, 0.28 and 0.32, in turn and with some other work on the machine. It now has a stage to itself, with its limit and workload unchanged.
+
+A whole run at e7922177, beside other work at first, took 2,121 s, since the hung test held two stages up. The race tests took 5,800 CPU-seconds, or 7,500 with compiling, and the real processes 632 s.
 
 The tests of the mount and of the GeoTIFF viewer run here, and pass.
