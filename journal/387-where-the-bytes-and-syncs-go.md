@@ -80,3 +80,8 @@ The delays there are those of [370](370-the-notaries-path.md), so these changes 
 
 The payload alone takes 18 KB as three copies and their re-coding, and the log, the tables and the backup about 4. That leaves 4 KB for syncs within the target's 26, which is half a sync a commit.
 So it needs fewer copies, or the notaries' two syncs made one ([373](373-the-quickest-notaries.md)). To skip the re-coding of blocks that will soon expire would change the state machine's survey, and was not built.
+
+## The compression was taken out again
+
+With it `TestALongFlushStopsRestingForThoseWhoWait` failed, and without it the package passed. That was not traced, and 0.9 KB did not seem worth a change to the test. The commit is "Compress the redo log".
+The runs above were made with it, so today's build writes about 0.9 KB more for a commit.

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/sstable"
 )
 
 // flush is one try at making every group's changes durable. Records that last changed up to the generation upTo are written back,
@@ -39,7 +38,6 @@ func (w *writer) save(upTo generation) error {
 	all := w.db.allGroups()
 	f := flush{writer: w, upTo: upTo, ended: w.endGeneration(), rows: newFiles{db: w.db, folder: writeBackFolder, category: writeBackCategory}}
 	f.log = redoWriter{files: f.rows, generation: f.ended}
-	f.log.files.compression = sstable.SnappyCompression
 	defer f.rows.close()
 	defer f.log.files.close()
 	var groups []*groupFlush
