@@ -20,7 +20,8 @@ const Appends = "appends"
 // recentWrites are searched for the content that a file has.
 const recentWrites = 2000
 
-// appendTo looks at a file as a client would, and returns the change that adds to it. It fails if it cannot tell what the file holds.
+// appendTo looks at a file as a client would, and returns the change that adds to it. It fails if it cannot tell what the file holds,
+// or if the file would grow too large.
 func (j *job) appendTo(ctx context.Context, file Call) (change Change, version uint64, ok bool) {
 	ctx, cancel := context.WithTimeout(ctx, rawTimeout)
 	defer cancel()
@@ -44,6 +45,10 @@ func (j *job) appendTo(ctx context.Context, file Call) (change Change, version u
 	content.Size, content.Kept = content.Size+1+j.random.Int64N(2<<10), strings.Join(sizes, " ")
 	if j.oneIn(40) {
 		content.Size += blockSizeBytes
+	}
+	// Jobs read any of their files together with others, which is refused for a larger one.
+	if content.Size > client.MaxBatchedBytes {
+		return Change{}, 0, false
 	}
 	return Change{Path: file.Path, Content: &content}, stat.Version, true
 }
