@@ -88,7 +88,7 @@ This index has the main decisions that stand. The other entries are refinements,
 | Admission follows the delay, for each access key and namespace. | [62](62-admission.md) |
 | A slow node marks itself, and work goes round it. | [255](255-a-node-that-limps.md) |
 | Quotas and the cap on staged bytes bound a lab, but not one job's size. | [183](183-quotas.md), [215](215-a-version-of-any-size.md), [216](216-the-largest-first.md) |
-| The runs behind the manual's figures. | [315](315-the-figures-a-fourth-time.md), [266](266-the-target.md), [359](359-where-the-time-goes.md), [363](363-a-third-of-the-target-with-shorter-waits.md), [364](364-checking-the-new-features.md), [365](365-whose-tail-is-it.md), [370](370-the-notaries-path.md), [380](380-a-beat-only-while-something-is-short.md), [420](420-beside-minio.md) |
+| The runs behind the manual's figures. | [315](315-the-figures-a-fourth-time.md), [266](266-the-target.md), [359](359-where-the-time-goes.md), [363](363-a-third-of-the-target-with-shorter-waits.md), [364](364-checking-the-new-features.md), [365](365-whose-tail-is-it.md), [366](366-checking-the-fixes.md), [370](370-the-notaries-path.md), [380](380-a-beat-only-while-something-is-short.md), [420](420-beside-minio.md) |
 
 ## Doors and clients
 
